@@ -108,6 +108,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
     reply.mutable_space()->set_available_bytes(space.available_bytes);
     reply.mutable_space()->set_usable_bytes(space.usable_bytes);
     reply.mutable_space()->set_writable_bytes(space.writable_bytes);
+    reply.mutable_space()->set_compactable_bytes(space.compactable_bytes);
   }
   if (!heartbeat.is_idle()) node_.load_meter.add_sample();
   if (const std::optional<wire::Load> load = node_.load_meter.get_reported_load())

@@ -210,6 +210,8 @@ StorageSpace Replica::get_space() const {
   StorageSpace space = engine_.get_space();
   if (!node_->leader) return space;
   const std::int64_t own_writable_bytes = space.writable_bytes;
+  std::int64_t compacted_usable_bytes =
+      space.usable_bytes + static_cast<std::int64_t>(space.compactable_bytes);
   for (const auto& [member_id, member] : node_->leader->get_quorum().get_members()) {
     const auto& reported = member.contact.space;
     if (!member.is_voter || !member.is_alive() || reported.total_bytes() == 0) continue;
@@ -218,7 +220,12 @@ StorageSpace Replica::get_space() const {
     space.usable_bytes = std::min(space.usable_bytes, reported.usable_bytes());
     space.writable_bytes = std::min(space.writable_bytes, reported.writable_bytes());
     space.is_out_of_space |= member.contact.is_out_of_space;
+    space.applied_index = std::min(space.applied_index, member.contact.applied_index);
+    compacted_usable_bytes =
+        std::min(compacted_usable_bytes,
+                 reported.usable_bytes() + static_cast<std::int64_t>(reported.compactable_bytes()));
   }
+  space.compactable_bytes = static_cast<std::uint64_t>(compacted_usable_bytes - space.usable_bytes);
   space.free_bytes -= std::min<std::uint64_t>(space.free_bytes, own_writable_bytes - space.writable_bytes);
   return space;
 }

@@ -68,7 +68,7 @@ void ClosedFileCollector::record_closed_files(const pb::HandlePoll& answer) {
 PendingSpace ClosedFileCollector::estimate_pending_space() {
   if (scanned_clock_ != context_.state.get_clock() && !find_orphans())
     scanned_clock_ = context_.state.get_clock();
-  PendingSpace space{unlinked_space_, unlinked_space_};
+  PendingSpace space{unlinked_space_, unlinked_space_, removal_index_};
   for (const auto& [time, removed_space] : recent_removals_) space.total += removed_space;
   return space;
 }
@@ -204,6 +204,7 @@ void ClosedFileCollector::record_removals(std::span<const InodeId> inode_ids) {
   unlinked_space_.record_bytes -= std::min(unlinked_space_.record_bytes, removed.record_bytes);
   absl::erase_if(closed_times_, [&](const auto& closed) { return !orphans_.contains(closed.first.first); });
   recent_removals_.emplace_back(context_.loop.now(), removed);
+  removal_index_ = context_.log.get_commit_index();
   chunk_collector_.request_processing();
 }
 

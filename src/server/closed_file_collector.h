@@ -40,6 +40,7 @@ std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space)
 struct PendingSpace {
   FileSpace unlinked;  // Of unlinked files that no session renews.
   FileSpace total;     // Also of files whose removal may not have reached every chunk and member.
+  std::uint64_t removal_index = 0;  // The log up to this index has the removals of all other files.
 };
 
 class ClosedFileCollector {
@@ -90,6 +91,7 @@ class ClosedFileCollector {
   absl::btree_map<InodeAndSession, MonotonicTime> closed_times_;  // The session's uses until then are over.
   FileSpace unlinked_space_;
   std::deque<std::pair<MonotonicTime, FileSpace>> recent_removals_;
+  std::uint64_t removal_index_ = 0;
   TaskScope tasks_;
 };
 

@@ -142,6 +142,15 @@ bool SpaceGate::is_proposal_limit_reached(std::int64_t proposed_bytes) const {
   return proposed_bytes > (space.writable_bytes + get_reserve_bytes(space)) / kFreeBytesPerProposedByte;
 }
 
+std::int64_t SpaceGate::estimate_compactable_bytes(const StorageSpace& space) {
+  const MonotonicTime now = context_.loop.now();
+  if (space.compactable_bytes >= compactable_bytes_ || now - compactable_time_ >= kMinShortageDuration) {
+    compactable_bytes_ = space.compactable_bytes;
+    compactable_time_ = now;
+  }
+  return static_cast<std::int64_t>(compactable_bytes_);
+}
+
 Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter,
                                     bool is_first_check, std::int64_t volume_striped_bytes) {
   const StorageSpace space = context_.log.get_space();
@@ -159,10 +168,12 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
   if (missing_bytes > 0) {
     stall_.reset();
     if (!shortage_start_time_) shortage_start_time_ = now;
+    const std::int64_t compactable_bytes = estimate_compactable_bytes(space);
     // Also for a call that has spent its timeout in an outage.
     if (now - *shortage_start_time_ < kMinShortageDuration) return ErrorCode::kWouldBlock;
     if (has_timed_out) return ErrorCode::kNoSpace;
-    const bool is_expected = estimate_local_bytes(context_.state, pending.total) >=
+    const bool is_expected = space.applied_index < pending.removal_index ||
+                             estimate_local_bytes(context_.state, pending.total) + compactable_bytes >=
                                  missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
                              may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
     return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
@@ -249,8 +260,11 @@ ErrorCode SpaceGate::record_reserve_shortage(std::int64_t missing_bytes) {
   if (!reserve_shortage_ || now - reserve_shortage_->last_time > kStallTimeout)
     reserve_shortage_ = {now, now};
   reserve_shortage_->last_time = now;
-  const bool is_expected = now - reserve_shortage_->start_time < kMinShortageDuration ||
-                           estimate_local_bytes(context_.state, pending) >= missing_bytes;
+  const Duration duration = now - reserve_shortage_->start_time;
+  const std::int64_t compactable_bytes =
+      duration < kSpaceWaitTimeout ? estimate_compactable_bytes(context_.log.get_space()) : 0;
+  const bool is_expected = duration < kMinShortageDuration ||
+                           estimate_local_bytes(context_.state, pending) + compactable_bytes >= missing_bytes;
   return is_expected ? ErrorCode::kUnavailable : ErrorCode::kNoSpace;
 }
 

@@ -1,5 +1,6 @@
 // Accepts a mutation that takes space only if it fits on every member. One that will fit once unlinked files
-// are removed, chunks are compacted, or garbage is freed, waits for that, in the order of arrival.
+// are removed, chunks or an index are compacted, or garbage is freed, waits for that, in the order of
+// arrival.
 #pragma once
 
 #include <optional>
@@ -52,6 +53,8 @@ class SpaceGate {
 
   bool try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
                    std::int64_t earlier_waiter_bytes);
+  // Returns a recent maximum, because a member does not measure its index and its disk atomically.
+  std::int64_t estimate_compactable_bytes(const StorageSpace& space);
   // Fails with kWouldBlock if the caller should wait. `volume_striped_bytes` are pending on all sets.
   Status check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter, bool is_first_check,
                            std::int64_t volume_striped_bytes);
@@ -71,6 +74,8 @@ class SpaceGate {
   std::int64_t copied_record_bytes_ = 0;              // In the period that ends at record_period_end_time_.
   MonotonicTime record_period_end_time_;
   std::optional<ReserveShortage> reserve_shortage_;
+  std::uint64_t compactable_bytes_ = 0;  // As reported at compactable_time_.
+  MonotonicTime compactable_time_;
 };
 
 }  // namespace shoal

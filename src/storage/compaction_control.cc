@@ -76,11 +76,7 @@ bool CompactionControl::check_for_failures(rocksdb::DB& database) {
   const std::uint64_t error_count = get_property(database, Properties::kBackgroundErrors);
   const std::scoped_lock lock(mutex_);
   const Clock::time_point now = Clock::now();
-  if (limit_expiry_time_ && now < *limit_expiry_time_) {
-    limit_compaction_input(measure_compaction_space(database));
-  } else if (std::exchange(limit_expiry_time_, std::nullopt)) {
-    file_manager_->SetCompactionBufferSize(0);
-  }
+  if (limit_expiry_time_) update_input_limit(database, now);
   if (std::exchange(error_count_, error_count) != error_count) error_expiry_time_ = now + kErrorLifetime;
   return now < error_expiry_time_;
 }
@@ -144,6 +140,19 @@ void CompactionControl::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
   const std::scoped_lock lock(mutex_);
   limit_expiry_time_ = Clock::now() + kInputLimitLifetime;
   limit_compaction_input(0);
+}
+
+void CompactionControl::update_input_limit(rocksdb::DB& database, Clock::time_point now) {
+  const std::uint64_t max_bytes = measure_compaction_space(database);
+  // No output exceeds the live data. Its estimate can be too low, so such attempts are limited too.
+  if (now >= next_early_expiry_time_ &&
+      get_property(database, Properties::kEstimateLiveDataSize) < max_bytes) {
+    next_early_expiry_time_ = now + kInputLimitLifetime;
+    limit_expiry_time_ = now;
+  }
+  if (now < *limit_expiry_time_) return limit_compaction_input(max_bytes);
+  limit_expiry_time_.reset();
+  file_manager_->SetCompactionBufferSize(0);
 }
 
 // The limit follows the tables that are written or removed afterwards.

@@ -36,6 +36,8 @@ class CompactionControl final : public rocksdb::EventListener {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // Ends the limit at its expiry, or once the live data fits in the free space.
+  void update_input_limit(rocksdb::DB& database, Clock::time_point now);
   void limit_compaction_input(std::uint64_t max_bytes);
 
   std::shared_ptr<rocksdb::SstFileManager> file_manager_;
@@ -43,6 +45,7 @@ class CompactionControl final : public rocksdb::EventListener {
   int max_level0_table_count_ = 0;
   std::mutex mutex_;  // Guards the rest.
   std::optional<Clock::time_point> limit_expiry_time_;
+  Clock::time_point next_early_expiry_time_;
   std::uint64_t error_count_ = 0;
   Clock::time_point error_expiry_time_;
 };

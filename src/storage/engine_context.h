@@ -23,6 +23,8 @@ struct DiskCapacity {
   std::uint64_t other_generation_bytes = 0;
   // The part of segment_bytes that is kept free for the flushes and compactions of the index.
   std::uint64_t index_headroom_bytes = 0;
+  // The overwritten values that an overdue compaction of the index will drop. 0 if none is overdue.
+  std::uint64_t index_garbage_bytes = 0;
 
   // Sets segment_bytes, and attributes the difference to the other generations.
   void divide_between_generations(std::uint64_t new_segment_bytes) {

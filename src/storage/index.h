@@ -27,6 +27,7 @@ struct IndexWrite {
 struct IndexSize {
   std::uint64_t content_bytes = 0;  // All written batches, with their overwritten values and tombstones.
   std::uint64_t file_bytes = 0;     // On the disk, with the output of running compactions.
+  std::uint64_t live_bytes = 0;     // An estimate of content_bytes after a compaction of all tables.
 };
 
 // Reads fail with kCorruption or kIo.

@@ -146,7 +146,7 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     SHOAL_ASSIGN(const std::uint64_t buffered_bytes,
                  get_property(rocksdb::DB::Properties::kCurSizeAllMemTables));
     SHOAL_ASSIGN(const std::uint64_t table_bytes, get_property(rocksdb::DB::Properties::kLiveSstFilesSize));
-    IndexSize size{.content_bytes = buffered_bytes + table_bytes};
+    IndexSize size{.content_bytes = buffered_bytes + table_bytes, .live_bytes = estimate_live_bytes()};
     std::vector<rocksdb::Env::FileAttributes> files;
     SHOAL_TRY(convert_status(database_->GetEnv()->GetChildrenFileAttributes(database_->GetName(), &files),
                              "listing"));

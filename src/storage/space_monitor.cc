@@ -20,6 +20,8 @@ constexpr std::uint64_t kOpenSegmentCount = 3;
 // Writes are refused whole, so this much of a full disk may stay usable.
 constexpr std::uint64_t kMaxLeftoverBytes = kMiB;
 constexpr std::uint64_t kFreeBytesPerUnmeasuredByte = 32;
+// An index whose compactions keep up has less garbage than this part of its live bytes, or of the reserve.
+constexpr std::uint64_t kBytesPerOrdinaryGarbageByte = 4;
 
 std::uint64_t get_reserve_bytes(const EngineContext& context) {
   return storage::get_reserve_bytes(context.options, context.capacity.total_bytes);
@@ -72,6 +74,22 @@ Status adjust_ballast(Disk& disk, const StorageOptions& options, const DiskSpace
   return grow_ballast(disk, kBallastPath, size);
 }
 
+std::uint64_t estimate_index_garbage(const IndexSize& size, std::uint64_t reserve_bytes) {
+  // The input of a finished compaction is deleted later.
+  const std::uint64_t stored_bytes = std::max(size.content_bytes, size.file_bytes / 2);
+  const std::uint64_t garbage_bytes = stored_bytes - std::min(stored_bytes, size.live_bytes);
+  return garbage_bytes * kBytesPerOrdinaryGarbageByte > std::max(size.live_bytes, reserve_bytes)
+             ? garbage_bytes
+             : 0;
+}
+
+// `spare_bytes` is available_bytes, or negative if the headroom is incomplete. The index counts twice, and
+// the output of its compaction lacks the garbage.
+std::uint64_t estimate_compactable_bytes(std::int64_t spare_bytes, std::int64_t garbage_bytes) {
+  if (spare_bytes + garbage_bytes < 0) return 0;
+  return static_cast<std::uint64_t>(2 * garbage_bytes + std::min<std::int64_t>(spare_bytes, 0));
+}
+
 }  // namespace
 
 std::uint64_t get_reserve_bytes(const StorageOptions& options, std::uint64_t total_bytes) {
@@ -102,9 +120,12 @@ Result<DiskCapacity> measure_capacity(Disk& disk, const StorageOptions& options,
       std::max(2 * index_size.content_bytes, index_size.file_bytes) - index_size.file_bytes;
   // The index can also use the part of the disk beyond capacity_bytes.
   const std::uint64_t excess_bytes = segment_bytes - std::min(total_bytes, segment_bytes);
+  const std::uint64_t garbage_bytes =
+      estimate_index_garbage(index_size, get_reserve_bytes(options, total_bytes));
   return DiskCapacity{.total_bytes = total_bytes,
                       .segment_bytes = segment_bytes - excess_bytes,
-                      .index_headroom_bytes = headroom_bytes - std::min(headroom_bytes, excess_bytes)};
+                      .index_headroom_bytes = headroom_bytes - std::min(headroom_bytes, excess_bytes),
+                      .index_garbage_bytes = garbage_bytes - std::min(garbage_bytes, excess_bytes)};
 }
 
 Status refill_emergency_ballast(Disk& disk, const StorageOptions& options, std::uint64_t allocated_bytes) {
@@ -132,6 +153,9 @@ StorageSpace compute_space(const EngineContext& context, const UsageTotals& usag
       static_cast<std::int64_t>(space.free_bytes - headroom_bytes - get_min_free_bytes(context));
   space.is_out_of_space = std::cmp_less(std::min(space.usable_bytes, space.writable_bytes),
                                         std::min(kMaxLeftoverBytes, get_reserve_bytes(context) / 4));
+  space.compactable_bytes = estimate_compactable_bytes(
+      static_cast<std::int64_t>(final_capacity_bytes - usage.charged_bytes - headroom_bytes),
+      static_cast<std::int64_t>(context.capacity.index_garbage_bytes));
   return space;
 }
 

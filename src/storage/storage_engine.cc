@@ -215,7 +215,9 @@ class Engine final : public StorageEngine {
   [[nodiscard]] StorageSpace get_space() const override {
     UsageTotals usage = get_state().get_catalog().get_totals();
     usage.allocated_bytes += get_unsynced_bytes();
-    return compute_space(context_, usage);
+    StorageSpace space = compute_space(context_, usage);
+    space.applied_index = get_state().get_position().index;
+    return space;
   }
 
   [[nodiscard]] std::uint64_t estimate_index_bytes() const override {
@@ -294,6 +296,7 @@ class Engine final : public StorageEngine {
       context_.capacity = {capacity->total_bytes, segment_bytes};
     }
     context_.capacity.index_headroom_bytes = capacity->index_headroom_bytes;
+    context_.capacity.index_garbage_bytes = capacity->index_garbage_bytes;
   }
 
   Task<> refresh_space() {

@@ -107,6 +107,9 @@ struct StorageSpace {
   // How much data can be written before garbage has to be freed.
   std::int64_t writable_bytes = 0;
   bool is_out_of_space = false;  // Only about the reserve is available or free.
+  // How much usable_bytes will grow with an overdue compaction of the index. 0 if that does not fit.
+  std::uint64_t compactable_bytes = 0;
+  LogIndex applied_index = 0;  // The other fields include the entries up to this one.
 };
 
 struct StorageStatistics {

@@ -4,11 +4,11 @@ With --control, each file gets a chmod instead, which does not enlarge the index
 """
 # Properties: seconds=60 needs=loop variant=rename
 import errno
-import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, MIB, Cluster, encode_acl, log, require, run_test
+from harness.full_set import fill_set
 
 IS_RENAME = "--rename" in sys.argv
 PATHS = [f"/f{index}" for index in range(170_000 if IS_RENAME else 12_000)]
@@ -22,10 +22,7 @@ def check_promise():
     cluster.create_volume(3)
     client, pool, errors = cluster.connect_client(), ThreadPoolExecutor(48 if IS_RENAME else 8), set()
     require(not any(pool.map(client.publish_file, PATHS)), "a create failed")
-    for index in range(256):
-        if result := client.publish_file(f"/large{index}", os.urandom(MIB)):
-            break
-    require(result == -errno.ENOSPC, f"the last shoal_publish returned {result}")
+    fill_set(client)
 
     def change_file(path):
         if errors:

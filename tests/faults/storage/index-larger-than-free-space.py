@@ -8,11 +8,11 @@ With --changes, each inode is first changed, which copies its record or fails wi
 import collections
 import ctypes
 import errno
-import signal
 import sys
 import time
 
-from harness import IS_CONTROL, MIB, Cluster, log, make_content, publish_files, require, run_command, run_test
+from harness import IS_CONTROL, MIB, Cluster, log, make_content, publish_files, run_test
+from harness.full_set import move_to_small_disks
 
 VALUE_SIZE = 50_000
 KEPT_PATHS = [f"/kept{index}" for index in range(20)]
@@ -56,17 +56,7 @@ def check_promise():
     time.sleep(5)
     publish_files(client, LARGE_PATHS, MIB)
     time.sleep(5)
-    servers = cluster.list_nodes("server")
-    for node in servers:
-        node.stop(signal.SIGTERM)
-    for node in servers:
-        cluster.create_disk(node.name, 256)
-        run_command("mv", node.data_directory, cluster.disks[node.name])
-        node.data_directory = f"{cluster.disks[node.name]}/{node.name}"
-    log("free MiB:", [cluster.get_free_mib(node.name) for node in servers])
-    for node in servers:
-        node.start()
-    require(cluster.wait_until_healthy(), "the cluster is not healthy on the small disks")
+    move_to_small_disks(cluster, 256)
 
     remover = cluster.connect_client()
     # The first removals only add to the index. The large files then make room for its compaction.
@@ -79,7 +69,7 @@ def check_promise():
         if result := remover.unlink(path):
             return f"after {index} removals, shoal_unlink returned {result}; health={cluster.get_status()['health']}"
         if index % 100 == 0:
-            log(f"removal {index}, free MiB:", [cluster.get_free_mib(node.name) for node in servers])
+            log(f"removal {index}, free MiB:", [cluster.get_free_mib(name) for name in cluster.server_names])
     if result := remover.publish_file("/new", bytes(MIB)):
         return f"after the removals, shoal_publish returned {result}"
     if HAS_CHANGES and (result := remover.chmod(SMALL_PATHS[-1], 0o400)):

@@ -1,0 +1,37 @@
+"""Ways to exhaust the disk space of a set."""
+import errno
+import itertools
+import os
+import signal
+import subprocess
+
+from .checks import MIB, log, require, require_within
+from .processes import run_command
+
+
+def fill_set(client):
+    """Publishes files of 1 MiB, from /large0 on, until the set refuses one."""
+    for index in itertools.count():
+        if result := client.publish_file(f"/large{index}", os.urandom(MIB)):
+            return require(result == -errno.ENOSPC, f"the last shoal_publish returned {result}")
+
+
+def move_to_small_disks(cluster, size_mib):
+    """Restarts each storage server on a new file system of `size_mib`, with its data directory."""
+    servers = cluster.list_nodes("server")
+
+    def get_used_mib(node):
+        output = subprocess.run(["du", "-sm", node.data_directory], capture_output=True, text=True).stdout
+        return int(output.split()[0])
+
+    require_within(lambda: max(map(get_used_mib, servers)) < size_mib * 0.75, 120, "the freeing of old log segments")
+    for node in servers:
+        node.stop(signal.SIGTERM)
+    for node in servers:
+        cluster.create_disk(node.name, size_mib)
+        run_command("mv", node.data_directory, cluster.disks[node.name])
+        node.data_directory = f"{cluster.disks[node.name]}/{node.name}"
+    log("free MiB:", [cluster.get_free_mib(node.name) for node in servers])
+    for node in servers:
+        node.start()
+    require(cluster.wait_until_healthy(), "the cluster is not healthy on the small disks")
