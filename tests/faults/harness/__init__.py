@@ -19,6 +19,7 @@ from .directory_lock import DirectoryLock
 from .files import (
     create_disk,
     encode_acl,
+    fill_disk,
     flip_bit,
     flip_bit_in_content,
     make_content,
@@ -39,6 +40,7 @@ from .processes import (
     read_status_field,
     run_command,
     run_shoal,
+    signal_processes,
     start_thread,
 )
 from .set_link import intercept_link

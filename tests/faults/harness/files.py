@@ -7,7 +7,7 @@ import mmap
 import os
 import struct
 
-from .checks import TEST_DIRECTORY, SetupError
+from .checks import MIB, TEST_DIRECTORY, SetupError, get_call_result
 from .processes import USER_ID, run_command
 
 
@@ -64,6 +64,13 @@ def create_disk(path, size_mib):
     run_command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", path + ".img")
     run_command("mount", "-o", "loop", path + ".img", path)
     return path
+
+
+def fill_disk(descriptor):
+    """Extends the file until its file system has no free block."""
+    for size in MIB, 4096:
+        while get_call_result(os.posix_fallocate, descriptor, os.fstat(descriptor).st_size, size) == "success":
+            pass
 
 
 def flip_bit(path, offset):

@@ -42,6 +42,11 @@ def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 
 
+def signal_processes(process_ids, signal_number):
+    for process_id in process_ids:
+        os.kill(process_id, signal_number)
+
+
 def become_user():
     os.setgroups([])
     os.setgid(USER_ID)

@@ -1,8 +1,12 @@
-"""A direct read from another mount has pinned a page of a shared mapping, which then moves to a third client."""
-# Properties: seconds=10 timeout=170
+"""A direct read from another mount has pinned a page of a shared mapping, which then moves to a third client.
+
+With --remapped, another mmap of the file on the same mount removes the page instead.
+"""
+# Properties: seconds=10 timeout=170 variant=remapped
 import mmap
 import os
 import signal
+import sys
 import threading
 
 from harness import IS_CONTROL, LocalCluster, read_file, require_within, run_test, write_file
@@ -21,7 +25,9 @@ def check_buffer():
     thread.start()
     stack_path = f"/proc/self/task/{thread.native_id}/stack"
     require_within(lambda: b"request_wait_answer" in read_file(stack_path), 60, "the read waits for its reply")
-    if not IS_CONTROL:
+    if not IS_CONTROL and "--remapped" in sys.argv:
+        mmap.mmap(os.open(holder.path + "/buffer", os.O_RDWR), 3)
+    elif not IS_CONTROL:
         read_file(other.path + "/buffer")
     os.kill(source.process_id, signal.SIGCONT)
     thread.join()

@@ -10,7 +10,16 @@ import os
 import signal
 import time
 
-from harness import IS_CONTROL, LocalCluster, get_call_result, read_file, require_within, run_test, write_file
+from harness import (
+    IS_CONTROL,
+    LocalCluster,
+    get_call_result,
+    read_file,
+    require_within,
+    run_test,
+    signal_processes,
+    write_file,
+)
 from run import parse_version
 
 SYNC_FILE_RANGE_WRITE = 2
@@ -23,11 +32,6 @@ def start_process(cpu, function):
         function()
         os._exit(0)
     return process_id
-
-
-def signal_processes(process_ids, signal_number):
-    for process_id in process_ids:
-        os.kill(process_id, signal_number)
 
 
 def resume_and_occupy_cpu(process_ids):

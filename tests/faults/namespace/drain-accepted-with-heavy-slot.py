@@ -3,24 +3,18 @@
 With --second, it fits an empty set, which is drained next. With --control, the same bytes are in 32 directories.
 """
 # Properties: seconds=15 variant=second
-import os
 import sys
 import time
 
-from harness import IS_CONTROL, MIB, LocalCluster, log, make_directory_on_set, run_test
+from heavy_slot import fill_sets
+
+from harness import IS_CONTROL, LocalCluster, log, run_test
 
 
 def check_promise():
     filled_ids, drained_ids = ((1, 2, 3, 5), (3, 4)) if "--second" in sys.argv else ((1, 2, 3), (3,))
     cluster = LocalCluster(3 * max(filled_ids), memory="32MiB", capacity="64MiB")
-    client, content = cluster.connect_client(), os.urandom(MIB)
-    cluster.run_checked("rebalance", "pause")
-    for set_id in filled_ids:
-        for index in range(32):
-            if index == 0 or set_id != 3 or IS_CONTROL:
-                directory = make_directory_on_set(cluster, client, f"set{set_id}-{index}-", set_id)
-            assert client.publish_file(f"{directory}/{index}") == 0
-            assert client.write_file(f"{directory}/{index}", content) == 0
+    fill_sets(cluster, filled_ids, None if IS_CONTROL else 3)
     time.sleep(2)
     log("before the drain:", cluster.describe_sets())
     if any(cluster.run_admin("drain-set", set_id).returncode != 0 for set_id in drained_ids):

@@ -8,18 +8,12 @@ import os
 import sys
 import time
 
-from harness import IS_CONTROL, MIB, Cluster, get_call_result, log, publish_files, run_test, wait_until
+from harness import IS_CONTROL, MIB, Cluster, fill_disk, log, publish_files, run_test, wait_until
 
 HAS_SMALL_FILES = "--small-files" in sys.argv
 FILE_COUNT, FILE_SIZE = (1500, 24 * 1024) if HAS_SMALL_FILES else (40, MIB)
 PATHS = [f"/file{index}" for index in range(FILE_COUNT)]
 TRUNCATED_PATHS = PATHS[::3] + PATHS[1::3] if HAS_SMALL_FILES else PATHS
-
-
-def fill_disk(descriptor):
-    for size in MIB, 4096:
-        while get_call_result(os.posix_fallocate, descriptor, os.fstat(descriptor).st_size, size) == "success":
-            pass
 
 
 def check_promise():

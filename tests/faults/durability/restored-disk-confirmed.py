@@ -1,0 +1,49 @@
+"""After a power loss, one member's disk is restored from a snapshot, one member lags, and the third is down.
+
+The administrator confirms the disks, which must not lose an acknowledged file. With --control, no disk is restored.
+"""
+# Properties: seconds=15 timeout=400 needs=loop
+from harness import (
+    IS_CONTROL,
+    Cluster,
+    count_read_results,
+    publish_files,
+    remove_host_marks,
+    require_within,
+    run_command,
+    run_test,
+)
+
+
+def check_files():
+    cluster = Cluster("60s", capacity=None)
+    cluster.create_disk("s1", 256)
+    cluster.create_volume(3)
+    restored, lagging, absent = cluster.list_nodes("server")
+    client, disk = cluster.connect_client(), cluster.disks["s1"]
+    publish_files(client, ["/before-snapshot"])
+    # A running configuration store would record the member's progress, and so detect the rollback.
+    cluster.stop_nodes(lagging.name, restored.name, *(node.name for node in cluster.list_store_members()))
+    run_command("fsfreeze", "--freeze", disk)
+    run_command("cp", disk + ".img", disk + ".snapshot")
+    run_command("fsfreeze", "--unfreeze", disk)
+    restored.start()
+    publish_files(client, ["/after-snapshot"])
+    cluster.stop_nodes(*cluster.nodes)
+    remove_host_marks()
+    if not IS_CONTROL:
+        run_command("mount", "-o", "loop", disk + ".snapshot", disk)
+    for node in cluster.nodes.values():
+        if node is not absent:
+            node.start()
+
+    def confirm_disks():
+        cluster.run_admin("confirm-disks", is_quiet=True)
+        return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
+
+    require_within(confirm_disks, 120, "the confirmed members have elected a leader")
+    counts = count_read_results(cluster, ["/before-snapshot", "/after-snapshot"])
+    return counts != {"intact": 2} and f"the acknowledged files are {counts}"
+
+
+run_test(check_files)

@@ -1,0 +1,24 @@
+"""The mount point is read-only, and only a file has a writable bind mount. A store to its mapping must succeed.
+
+With --control the mount point stays writable.
+"""
+# Properties: seconds=5 timeout=170
+import sys
+
+from harness import IS_CONTROL, TEST_DIRECTORY, LocalCluster, run_command, run_test, write_file
+
+PROGRAM = "import mmap, os, sys; mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 3)[:] = b'new'"
+
+
+def check_store():
+    root, bind_path = LocalCluster(3).mount_volume(), TEST_DIRECTORY + "/file"
+    for path in (root + "/file", bind_path):
+        write_file(path, b"old")
+    run_command("mount", "--bind", root + "/file", bind_path)
+    if not IS_CONTROL:
+        run_command("mount", "-o", "remount,bind,ro", root)
+    result = run_command(sys.executable, "-c", PROGRAM, bind_path, check=False)
+    return result.returncode and f"the program ended with returncode={result.returncode} (-7 is SIGBUS)"
+
+
+run_test(check_store)
