@@ -11,6 +11,6 @@ from a follower with a flipped bit, a correct member was erased, and `fsck` took
 
 **Open.** A lagging voter is still rebuilt from one member without a comparison, and a slot move copies the leader's state unverified.
 
-**K12** is a limit, from reading. Checksums catch a disk's damage at each read. A difference that passes them shows only in a comparison, and no read can wait for one.
+**K12** is open, with the expected failure `diverged-leader-serves-reads`. Checksums catch a disk's damage at each read. A difference that passes them shows only in a comparison, and no read can wait for one.
 
 **Tests.** `CopyOfADivergedFollowerGetsNoVote`, `SpareDoesNotDecideADispute`.

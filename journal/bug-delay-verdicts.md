@@ -10,6 +10,6 @@ K34 is in [bug-fenced-live-writes.md](bug-fenced-live-writes.md), K45 in [bug-sl
 | K31: overload by 30,000 sessions on one set | Limit | Not run again. That is 2.5 times the clients of a whole volume, and no latency is promised under overload |
 | K32: writes are not paced for a rebuild | Limit | Not run again. Clients are served, and a rebuild has no promised duration. The set has two copies until the burst ends |
 | K33: slow leaders that stay | Limit | From reading: a slow leader still serves, and the bounds concern a killed or silent one. A leader that commits nothing [steps down](bug-leader-with-wrong-mtu.md) |
-| K35: index reads block the event loop | Limit | Not run again. The observed 130 to 800 ms exceed no promised bound. The README lists the stall after a mass removal |
-| K46: a failover with 12,000 connections to one set takes 0.70 to 0.78 s | Open, not tried | The promise is 0.2 s. `scripts/scale.sh connections` runs the experiment. It has no fault test, because the delay depends on the machine's speed |
+| K35: index reads block the event loop | Open for tombstones, otherwise a limit | The stall after a mass removal [has an expected failure](bug-idle-listing.md). The other reads are from reading only, and each delays the loop by one disk access |
+| K46: a failover with 12,000 connections to one set takes 0.70 to 0.78 s | Open, not tried | The promise is 0.2 s. `scripts/scale.sh connections` runs the experiment. It has no fault test: the delay is the CPU time for 12,000 clients, so on a machine that runs other tests it measures their load |
 | K65: handover was never run with real network faults | Verified | The leader handed over for `network` 1.6 s after a delay of 25 ms each way began, 1.6 s after 5% loss, and 1.8 s after a cap of 20 Mbit/s |

@@ -23,4 +23,5 @@ One thread read into one mapped page for 6 s, while another mount read that page
 | Keep removed pages in a pipe, and compare them later | On paper: nothing says when a pin has ended, so the history would be unbounded or a guess |
 | Search `/proc` for a read into the page at each writeback | On paper: it misses AIO and `io_uring`. A long read waits for writeback itself, and would get false errors for pages that it has not pinned |
 
-**Tests.** `mount/direct-read-ends-during-writeback` in `tests/faults` fails without the fix. `mount/direct-read-into-mapping-is-lost` is an expected failure.
+**Tests.** `mount/direct-read-ends-during-writeback` in `tests/faults` fails without the fix. `mount/direct-read-into-mapping-is-lost` is an expected failure,
+and so is its variant `remapped`, in which a second `mmap` on the same mount removes the page.

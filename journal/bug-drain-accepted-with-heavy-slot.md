@@ -10,6 +10,7 @@
 **Fix.** The command measures the set's slots, places them by size into the space of the other sets, and refuses with the first slot that does not fit.
 
 **Cost and limits.** It measures for at most 3 s. A slot that it does not reach, or that grows later, still shows only as a cancelled move in the status.
+`namespace/drain-accepted-with-unmeasured-slot` is the expected failure. It delays the measurement with a packet filter, because the file count that takes 3 s depends on the machine.
 
 **Test.** That script.
 

@@ -6,6 +6,6 @@
 - **Fix:** A thread's first call checks that 32 KiB can be allocated, and then uses the variables of the library and of the C++ runtime. Otherwise it returns `-ENOMEM`.
 - **Failed attempt:** `shoal_get_last_error` still aborted while it named the variable in one branch of a condition. It now gets the address from a thread key.
 - **Cost:** One `pthread_getspecific` for each call.
-- **Limits:** Another thread can take the memory just after the check. An abort inside another library's `noexcept` function has not been observed, and no fix was tried for it.
+- **Open:** Another thread can take the memory just after the check. An abort inside another library's `noexcept` function has not been observed, so it has no test, and no fix was tried for it.
   That a failed client keeps its resources is documented, and breaks no promise ([library-resource-limits.md](library-resource-limits.md)).
-- **Tests:** `first-call-without-memory-aborts`.
+- **Tests:** `first-call-without-memory-aborts`. `first-call-loses-memory-after-check` fails every allocation after the check, and is an expected failure.

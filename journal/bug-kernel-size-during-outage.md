@@ -7,10 +7,10 @@ functions. The tests are in `tests/faults/caches`, and those of open rows are ex
 | Row | What happens | Verdict | Test |
 |---|---|---|---|
 | K74 | `lseek(SEEK_END)` returns 2 PiB. Its caller waits for a locked page after the reply, and the watch expires meanwhile | Open. The call sends no further request | `stalled-lseek-uses-unknown-size` |
-| K74, K82 | A SETATTR's caller restores an old size long after the reply | Open. The caller must get no CPU time, which `SCHED_IDLE` beside a busy process did not achieve for `lseek` | None |
+| K74, K82 | A SETATTR's caller restores an old size long after the reply | Open. The caller must get no CPU time, which `SCHED_IDLE` beside a busy process did not achieve for `lseek`. A `SCHED_DEADLINE` throttle does | `stalled-chmod-restores-old-size`, on a mount without a path |
 | K75 | The position after an append omits an append that overtook it | Open. The kernel adds the length to its own offset, and failing the call would break every shared log | `append-position-omits-remote-append` |
 | K104 | An append during an outage gets the watchdog's size as its offset, and fails with `EBUSY`. Under `ulimit -f` the kernel refuses it first, with `SIGXFSZ` | Fixed for `O_APPEND` from `fcntl`: the watchdog also locks up to 256 writable files without a known appender, at one thread each. Open if it finds no descriptor. Accepting the append would silently leave a position of 2 PiB | `append-fails-during-pause` and its variant pass. `untraceable-append-fails-during-pause` is open |
-| K84 | `statx` with `AT_STATX_DONT_SYNC` gives 2 PiB or old times | A limit. The caller asks for whatever the kernel has, and no request is sent | |
+| K84 | `statx` with `AT_STATX_DONT_SYNC` gives 2 PiB or old times | Open. The caller asks for whatever the kernel has, and no request is sent | `unsynced-statx-gives-unknown-size` |
 | K102 | An unidentified write at the end of a file fails with `EBUSY` while another client changes the size | A documented limit with no silent result. The request does not show `RWF_APPEND`, and either guess would misplace data | |
 
 ## Why no reply corrects the open rows

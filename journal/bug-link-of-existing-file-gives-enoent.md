@@ -14,5 +14,5 @@ an own thread has read a count other than 0 from the kernel's inode.
 **Test.** `mount/link-of-existing-file-gives-enoent` and its variant `rename` force the discarded replies. The finder's script, which also has the
 overtaking reply, passed with 3,949 links.
 
-**Remaining, by reading only.** The refresh needs a path to the file, and waits 5 s at most, or [50 ms for an untraceable caller](bug-link-in-root-stalls-mount.md). After another mount's link, a failed
-refresh can still leave the count at 0.
+**Open.** The refresh needs a path to the file, and waits 5 s at most, or [50 ms for an untraceable caller](bug-link-in-root-stalls-mount.md). After another mount's link, a failed
+refresh can still leave the count at 0. `mount/link-of-unreachable-file-gives-enoent` is the expected failure, on a mount without a path.

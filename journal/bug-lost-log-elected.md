@@ -36,7 +36,7 @@ so a revival loses entries that could have been assembled from two disks.
 | Row | Verdict |
 |---|---|
 | K4, and the contradiction about two lost disks | Fixed |
-| K5: a machine restored with its memory, or a confirmed old disk | A limit outside the fault model. Nothing on the host differs from a current one, so only a peer's mark can refute it |
+| K5: a machine restored with its memory, or a confirmed old disk | A limit outside the fault model. Nothing on the host differs from a current one, so only a peer's mark can refute it. `restored-disk-confirmed` is an expected failure. A restore with memory has no test, because it needs a virtual machine |
 | K6: no command extracts a diverged member's changes | A limit. The data is kept, and the conflict needs K5 first |
-| K24: a member with a full disk discards its state after 10 minutes | Open, and unchanged. The other two hold that state, one of them offline. erasure.md has the alternatives |
+| K24: a member with a full disk discards its state after 10 minutes | A limit, since it needs two faulty members of one set. The other two hold that state, one of them offline. erasure.md has the alternatives |
 | A server that cannot create its host mark has no proof after a restart | Fixed; see bug-server-without-host-mark.md |

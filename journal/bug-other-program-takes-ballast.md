@@ -17,7 +17,7 @@
 
 **Cost.** None in capacity. Two syncs more for each segment while copies do not fit.
 
-**Limit.** A file system cannot pass blocks from one file to another, so each release is a race. A program that takes all free space without a pause can win
+**Open.** A file system cannot pass blocks from one file to another, so each release is a race. A program that takes all free space without a pause can win
 every one. Entries that free nothing also use up the ballast, which has 0.5 to 128 MiB.
 
-**Tests.** `other-program-takes-ballast`, and its variant `small-files`.
+**Tests.** `other-program-takes-ballast`, and its variant `small-files`. `other-program-exhausts-ballast` is an expected failure: it delays each release by 50 ms, so that the other program wins every race.

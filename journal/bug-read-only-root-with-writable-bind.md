@@ -7,6 +7,6 @@ A model that tested the mount independently found `read-only-root-with-writable-
 **Fix.** The search for the sentinels' directory skips read-only mount points. Cost: a search of `/proc` for an arming that has no predecessor's directory.
 
 **K96 otherwise stays open.** Without a reachable, writable directory, or without descriptors, threads or processes, page faults fail instead of losing stores silently.
-That includes a read-only root whose only writable bind mount is of a file.
+That includes a read-only root whose only writable bind mount is of a file: `mount/writable-file-bind-gives-sigbus` is the expected failure.
 
 **Test.** The script, in `tests/faults`.

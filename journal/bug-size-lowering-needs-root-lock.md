@@ -19,5 +19,5 @@ A private directory with a cached dentry was rejected on paper. The kernel recla
 |---|---|
 | The root's lock is held, and `/proc` shows no descriptor, as for callers outside the mount's PID namespace | Open. The position after an append is wrong until the lock is free |
 | K69: before Linux 6.16, stores can be lost if the writeback probe fails | See [bug-held-writeback-loses-stores.md](bug-held-writeback-loses-stores.md) |
-| K82, first case: a late SETATTR reply when neither a path nor a descriptor leads to the file | Open, not tried |
+| K82, first case: a late SETATTR reply when neither a path nor a descriptor leads to the file | Open, and no fix was tried. Test: `caches/stalled-chmod-restores-old-size` |
 | A thread that truncates and then only computes blocks cached reads | Open, in that same case only |

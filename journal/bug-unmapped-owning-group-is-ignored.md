@@ -10,6 +10,7 @@ A model that tested the system independently saw this once, on a mount in a user
 **Cost.** The mount sees every unmapped group as the overflow id. So a caller with any unmapped group, or outside the mount's PID namespace, has only the rights
 that both the group and others have. That differs only for modes such as 0604. Each check of such an inode reads `/proc`.
 
-**Limit, from reading.** `access`, `chdir` and the open of a FIFO send only a GETATTR, so they are checked only if the mount may trace the caller.
+**Open.** `access`, `chdir` and the open of a FIFO send only a GETATTR, so they are checked only if the mount may trace the caller.
+Only the FIFO is always checked for user id 0. `access/untraceable-access-ignores-unmapped-group` is the expected failure.
 
 **Tests.** `access/unmapped-owning-group-is-ignored` and `.mode`.

@@ -25,7 +25,9 @@ A `close` now reports only the errors since its handle was opened.
 - K67, second half: the flusher can use up its budget before it reaches the barrier's inode. The save's `fsync` moves a dirty file behind
   the new sentinel, unless periodic or background writeback has already queued that file. It must then also gain more dirty pages during `syncfs` than the host had
   dirty pages and inodes in use. Four runs on Linux 7.3 delayed a save, and modified 3 GB or 1.25 times that budget. `syncfs` waited in each. So it is neither reproduced nor refuted.
+  It has no test: the budget counts the dirty pages of the whole host, which a test cannot control. The emulated kernels 6.1 and 6.12 also wait in `sync_inodes_sb`.
 - K68: `sync` does not wait for stores to mappings. This is a limit that `docs/guarantees.md` states: Linux 7.3 waits for no FUSE mount in that call.
+  It has no test, because `sync` ignores namespaces: it would write back the mappings that concurrent tests need to stay modified.
 
 ## Tests
 

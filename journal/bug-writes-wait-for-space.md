@@ -33,7 +33,8 @@ The next run passed, and showed two such repeated writes, whose longest calls to
 
 **Cost.** An abandoned request keeps its position for 5 s. An outage counts towards the 40 s. A queued append is sent again every 2.5 s, without a backoff.
 
-**Open, from reading.** The 40 s start again for each part of a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
+**Open.** The 40 s start again for each part of a `splice`, an asynchronous write or the write of a caller that the mount may not trace.
+`storage/splice-restarts-wait-for-space` and its variant `io-uring` are expected failures.
 The checker allows 34 s where the documents allow 40 s, which leaves 9 s for load.
 
 **Tests.** That script, `SpaceWaitQueueTest`, `storage/failover-restarts-wait-for-space`, whose calls still waited after 75 s and now take 40 to 43 s,

@@ -291,7 +291,8 @@ No second reader has checked these restorations.
 |---|---|
 | K122, writers that fence each other | Obsolete: `a1b8ad05` removed that limit |
 | K122, `FUSE_HAS_SYNCFS` | Later kernel patches have bit 44 as unchanged context. The flag is still untested |
-| The rest of K122, and K64 | Open, not attempted |
+| The rest of K122: the append after a lazy unmount, and a late LOOKUP that undoes a move | Open, not attempted. Both have a fix and no known misbehaviour, so there is no expected failure |
+| K64 | [Open](bug-open-without-attempt.md#other-rows) |
 
 ## Lost stores are reported to a file's other descriptors
 
