@@ -8,7 +8,7 @@ import os
 import signal
 import time
 
-from harness import IS_CONTROL, LocalCluster, require_within, run_test
+from harness import IS_CONTROL, LocalCluster, require_timing, require_within, run_test
 from harness.stalled_call import StalledCall
 
 STALL_SECONDS = 6  # The mount assumes after 5 s that a hidden thread has applied its reply.
@@ -33,6 +33,7 @@ def check_parent():
         lookup = concurrent.futures.ThreadPoolExecutor().submit(os.stat, "..", dir_fd=directory)
         concurrent.futures.wait([lookup], 3)
     rename.wait_for_success()
+    require_timing(not lookup.exception(), f"the lookup preceded the mount's timeout: {lookup.exception()}")
     parent_name = parent_names[lookup.result().st_ino]
     return parent_name != "new" and f".. led to the {parent_name} parent after another mount had seen the rename"
 
