@@ -161,10 +161,11 @@ Task<> DirectoryMover::update_path(NodeId node_id, Duration max_age, Duration ti
   }
 }
 
-// The kernel moves no dentry for a caller that holds the rename mutex. A path through a temporary node would
-// miss the mounts below the directory.
+// The kernel moves no dentry for a caller that holds the rename mutex, and does not repeat a call whose
+// lookup of a new name has failed. A path through a temporary node would miss the mounts below the directory.
 Task<bool> DirectoryMover::needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call) {
-  if (!is_rename(call) && (!accepts_temporary_node(call) || !restarts_.is_restarted(thread_id, call)))
+  if (!is_rename(call) && !call.creates_name() &&
+      (!accepts_temporary_node(call) || !restarts_.is_restarted(thread_id, call)))
     co_return false;
   const DirectoryUses uses = co_await scanner_.scan_uses();
   // Another directory can be moving to a path below this one.

@@ -69,6 +69,19 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
   co_return {};
 }
 
+// After ENOENT the kernel drops both dentries from the tree, although their directories may still exist.
+Task<Status> FileSystem::fail_rename(Error error, std::array<NodeId, 2> node_ids) {
+  if (error.code != ErrorCode::kNotFound) co_return error;
+  for (const NodeId node_id : node_ids) {
+    if (!nodes_.find_attributes(node_id)) continue;
+    const NodeLocation location = nodes_.get_location(node_id);
+    const bool may_invalidate = co_await mover_.may_invalidate_entry(node_id);
+    if (!may_invalidate) co_return ErrorCode::kStaleHandle;
+    if (nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
+  }
+  co_return error;
+}
+
 Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, NodeLocation destination,
                                       unsigned flags) {
   const CallingThread thread = request.get_thread();
@@ -81,8 +94,9 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   const NodeId moved_id = source_id.value_or(nodes_.find_directory(source).value_or(0));
   const NodeId replaced_id = destination_id.value_or(nodes_.find_directory(destination).value_or(0));
   SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
-  SHOAL_CO_ASSIGN(const posix::Name new_name,
-                  co_await make_checked_name(request, destination, destination_id));
+  const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
+  const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);
+  if (!new_name) co_return co_await fail_rename(new_name.error(), node_ids);
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
     const bool may_proceed =
@@ -91,10 +105,10 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   }
   const Status status = co_await link_counts_.run_removal(
       replaced_id, thread.thread_id,
-      posix::rename_entry(client_, request.get_caller(), old_name, new_name, mode));
+      posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
   mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
-  SHOAL_CO_TRY(status);
+  if (!status) co_return co_await fail_rename(status.error(), node_ids);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};

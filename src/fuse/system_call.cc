@@ -55,6 +55,15 @@ bool SystemCall::is_appending_write(bool has_append_flag) const {
   return (flags & RWF_APPEND) != 0 || (has_append_flag && (flags & kNoAppendFlag) == 0);
 }
 
+bool SystemCall::creates_name() const {
+  constexpr auto kNumbers = std::to_array<long>({
+#ifdef SYS_mkdir
+      SYS_mkdir, SYS_mknod, SYS_symlink, SYS_link,
+#endif
+      SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat});
+  return !is_io_uring_worker && std::ranges::find(kNumbers, number) != kNumbers.end();
+}
+
 bool SystemCall::removes_name() const {
   constexpr auto kNumbers = std::to_array<long>({
 #ifdef SYS_unlink

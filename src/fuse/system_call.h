@@ -30,6 +30,8 @@ struct SystemCall {
   [[nodiscard]] bool is_appending_write(bool has_append_flag) const;
   // True for the frequent calls that resolve paths and return no attributes.
   [[nodiscard]] bool only_checks_permissions() const;
+  // True for the calls other than open that fail if their last name exists.
+  [[nodiscard]] bool creates_name() const;
   [[nodiscard]] bool removes_name() const;
   [[nodiscard]] bool is_link() const;
   [[nodiscard]] bool is_chown() const;

@@ -1,0 +1,12 @@
+# A failed rename dropped its source from the kernel's tree
+
+Found by a model that tested the mount independently: `failed-rename-breaks-getcwd`, which also fails on `7691dfe`. After a rename into a directory that another
+mount had removed, `getcwd` in the source gave `ENOENT` until its name was looked up again. Mounts below it were detached.
+
+**Cause.** On `ENOENT`, `fuse_rename_common` invalidates both dentries. The mount restored a dentry only after a LOOKUP had invalidated it.
+
+**Fix.** Such a reply passes the same check as that of a LOOKUP. The dentry is restored afterwards, and if mounts are below it, the reply is `ESTALE`, which invalidates nothing.
+
+**Cost.** `getcwd` can still fail for some tens of milliseconds. With mounts below the source, a rename into a removed working directory or descriptor gives `ESTALE`, not `ENOENT`.
+
+**Test.** `mount/failed-rename-breaks-getcwd`.
