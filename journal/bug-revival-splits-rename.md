@@ -22,6 +22,5 @@ It never lowers a link count. A file without a name keeps its link count, so no 
 **Tests.** That script, and the scenarios `repair-of-split-renames` and `repair-of-unreachable-trees`, which run two repairs concurrently.
 The script now runs the repair, accepts a name in `/lost+found`, and also checks the file with two names and that directory.
 
-**Open.** The removal of one of two names *before* the repair frees the file: the variant `early-removal` is expected to fail. The set of the inode has no record of the
-rename, so every set would have to keep all removed files from before the revival until a repair ends, and a volume without a repair would fill. That was not built.
+**Open.** Until the repair the file has both names or none: `durability/revival-splits-rename` is expected to fail. bug-removal-before-repair.md covers the removal of one of two names.
 The entries of a lost wide directory cannot be removed, since a removal needs the directory. Their files get names in `/lost+found`, and `fsck` keeps reporting the entries.

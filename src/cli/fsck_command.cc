@@ -102,9 +102,9 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool
                     "a part of the volume changed during every scan: repeat the check"};
   const bool is_repairable = !report.misnamed_inodes.empty() || !report.cyclic_directory_ids.empty() ||
                              !report.lost_wide_directory_ids.empty();
-  co_return make_error(
-      ErrorCode::kCorruption, "the volume is not clean: fault_count={}{}", report.fault_count,
-      is_repairable && !repairs_names ? "; run `shoal fsck --repair` before you remove any name" : "");
+  co_return make_error(ErrorCode::kCorruption, "the volume is not clean: fault_count={}{}",
+                       report.fault_count,
+                       is_repairable && !repairs_names ? "; run `shoal fsck --repair`" : "");
 }
 
 }  // namespace

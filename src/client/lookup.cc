@@ -85,8 +85,8 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     if (attributes && (attributes->link_count != 0 || attempt_count >= kMaxAttemptCount))
       co_return Resolved{*attributes, is_complete};
     if (!attributes && attributes.code() != ErrorCode::kNotFound) co_return attributes.error();
-    // The name was removed or replaced between the two requests.
-    missing_inode_id = inode_id;
+    // The name was removed or replaced between the two requests, or a revival has left it without a link.
+    if (!attributes) missing_inode_id = inode_id;
   }
 }
 

@@ -278,6 +278,7 @@ Status plan_admin_change(const ServerMonitor& monitor, const pb::ConfigRequest& 
   if (request.has_remove_server()) return planner.remove_server(request.remove_server());
   if (request.has_revive_set())
     return plan_set_revival(monitor, request.revive_set(), request.dry_run(), change);
+  if (request.has_record_repair()) return plan_repair_record(configuration, request.record_repair(), change);
   if (request.has_update_rebalance()) return planner.update_rebalance(request.update_rebalance());
   return Error{ErrorCode::kUnsupported, "unknown configuration request"};
 }

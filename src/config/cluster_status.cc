@@ -157,6 +157,12 @@ void add_loss_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) 
         "Start any stopped member, or see `shoal revive-set {0} --dry-run`",
         set.id()));
   }
+  const VolumeLayout& layout = monitor.get_configuration().get_layout();
+  if (layout.get_repaired_revival_count() < layout.get_revival_count()) {
+    status.add_warnings(
+        "removing a file from before the last revival frees no space until `shoal fsck --repair` has "
+        "verified the link counts");
+  }
 }
 
 void add_move_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {

@@ -109,6 +109,8 @@ void plan_reported_sets(const ServerMonitor& monitor, const VolumeLayout& layout
   });
   if (latest.get_revival_count() > recorded.get_revival_count())
     change.mutable_layout()->set_revival_count(latest.get_revival_count());
+  if (latest.get_repaired_revival_count() > recorded.get_repaired_revival_count())
+    change.mutable_layout()->set_repaired_revival_count(latest.get_repaired_revival_count());
   // A delta with a version is merged as it is.
   if (change.has_layout() || !change.sets().empty())
     change.mutable_layout()->set_version(recorded.get_version());

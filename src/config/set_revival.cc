@@ -186,4 +186,15 @@ Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& reque
                     set->id());
 }
 
+Status plan_repair_record(const Configuration& configuration, std::uint64_t revival_count,
+                          pb::ConfigurationChange& change) {
+  const std::uint64_t max_count = configuration.get_layout().get_revival_count();
+  if (revival_count > max_count) {
+    return make_error(ErrorCode::kInvalidArgument, "a repair names revival {}, but the volume has had {}",
+                      revival_count, max_count);
+  }
+  change.mutable_layout()->set_repaired_revival_count(revival_count);
+  return {};
+}
+
 }  // namespace shoal

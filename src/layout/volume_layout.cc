@@ -36,6 +36,7 @@ void VolumeLayout::merge(const pb::LayoutDelta& delta) {
   for (const pb::SlotAssignment& assignment : delta.assignments()) slot_map_.merge(assignment);
   for (const pb::ReplicaSet& replica_set : delta.replica_sets()) merge_set(replica_set);
   revival_count_ = std::max(revival_count_, delta.revival_count());
+  repaired_revival_count_ = std::max(repaired_revival_count_, delta.repaired_revival_count());
   if (delta.base_version() <= version_) version_ = std::max(version_, delta.version());
 }
 
@@ -50,6 +51,7 @@ pb::LayoutDelta VolumeLayout::get_delta(std::uint64_t base_version) const {
   delta.set_base_version(base_version);
   delta.set_version(version_);
   delta.set_revival_count(revival_count_);
+  delta.set_repaired_revival_count(repaired_revival_count_);
   slot_map_.visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
     const bool is_redirect = owner.version == 0 && owner.set_id != kNoSet;
     if (is_redirect || owner.version > base_version) *delta.add_assignments() = make_assignment(slots, owner);

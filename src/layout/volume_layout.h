@@ -24,6 +24,8 @@ class VolumeLayout {
   }
   // Rises whenever any set of the volume may have lost committed changes.
   [[nodiscard]] std::uint64_t get_revival_count() const { return revival_count_; }
+  // While this is less than get_revival_count(), a file may have more names than links.
+  [[nodiscard]] std::uint64_t get_repaired_revival_count() const { return repaired_revival_count_; }
   // The share of the volume's capacity that was free at the last report, from 0 to 1. Only servers know it.
   [[nodiscard]] double get_available_fraction() const { return available_fraction_; }
   void set_space(std::uint64_t available_bytes, std::uint64_t total_bytes) {
@@ -52,6 +54,7 @@ class VolumeLayout {
   std::uint64_t volume_id_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t revival_count_ = 0;
+  std::uint64_t repaired_revival_count_ = 0;
   double available_fraction_ = 0;
   SlotMap slot_map_;
   std::map<SetId, pb::ReplicaSet> sets_;

@@ -71,7 +71,9 @@ Status check_directory_layout(SetState& state, const pb::EntryName& name, pb::Ou
 }
 
 Status change_entry(SetState& state, const pb::EntryName& name, EntryChange change) {
+  if (change.previous) state.record_link_change(change.previous->inode_id());
   if (change.next) {
+    state.record_link_change(change.next->inode_id());
     change.next->set_created_at(change.timestamp);
     put_record(state.store, make_entry_key(name), *change.next);
   } else {

@@ -53,6 +53,13 @@ void set_times(const SetState& state, pb::Attributes& attributes, const pb::SetA
   update_change_time(state, attributes, now);
 }
 
+void set_link_count(SetState& state, pb::Attributes& attributes, std::uint32_t link_count,
+                    Timestamp timestamp) {
+  attributes.set_link_count(link_count);
+  update_change_time(state, attributes, timestamp);
+  state.record_link_change(attributes.inode_id());
+}
+
 }  // namespace
 
 Result<std::optional<pb::Inode>> find_inode(SetState& state, InodeId inode_id) {
@@ -153,11 +160,20 @@ Status change_link_count(SetState& state, InodeId inode_id, int difference, Time
   return update_inode(state, inode_id, [&](pb::Inode& inode) {
     pb::Attributes& attributes = *inode.mutable_attributes();
     if (is_directory(inode) || attributes.link_count() == 0) return;
-    attributes.set_link_count(attributes.link_count() + difference);
-    update_change_time(state, attributes, timestamp);
+    set_link_count(state, attributes, attributes.link_count() + difference, timestamp);
     if (attributes.link_count() != 0) return;
     state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
     record_inode_count_change(state, inode_id, false, -1);
+  });
+}
+
+Status restore_link(SetState& state, InodeId inode_id, Timestamp unlinked_at, Timestamp timestamp) {
+  return update_inode(state, inode_id, [&](pb::Inode& inode) {
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    set_link_count(state, attributes, attributes.link_count() + 1, timestamp);
+    if (attributes.link_count() != 1) return;
+    state.store.remove(make_key(Table::kOrphan, unlinked_at, inode_id));
+    record_inode_count_change(state, inode_id, false, 1);
   });
 }
 

@@ -34,6 +34,8 @@ void update_modification_time(const SetState& state, pb::Attributes& attributes,
 
 // `difference` is 1 or -1. Has no effect unless `inode_id` is a linked file in one of the set's slots.
 Status change_link_count(SetState& state, InodeId inode_id, int difference, Timestamp timestamp);
+// Adds a link, also to an orphan, whose record has the timestamp `unlinked_at`.
+Status restore_link(SetState& state, InodeId inode_id, Timestamp unlinked_at, Timestamp timestamp);
 
 Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome);
 Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& request);

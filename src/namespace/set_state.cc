@@ -4,6 +4,7 @@
 
 #include "common/safety_rule.h"
 #include "layout/protocol_limits.h"
+#include "layout/revivals.h"
 #include "namespace/inodes.h"
 #include "namespace/logical_clock.h"
 #include "namespace/records.h"
@@ -88,8 +89,6 @@ void SetState::start_command(const pb::SetCommand& command) {
 
 void SetState::record_revivals(const pb::SetCommand& command) {
   constexpr std::uint64_t kMaxLostIdCount = std::uint64_t{1} << 32;
-  // Ids have 48 bits, which allows 8,191 revivals.
-  constexpr std::uint64_t kIdCountPerRevival = std::uint64_t{1} << 35;
   if (command.revival_version() > counters_.revival_version()) {
     counters_.set_revival_version(command.revival_version());
     counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
@@ -106,6 +105,10 @@ void SetState::record_revivals(const pb::SetCommand& command) {
     counters_.set_revival_count_changed_at(get_clock());
     counters_.set_last_id(std::max(counters_.last_id(), command.revival_count() * kIdCountPerRevival));
   }
+}
+
+void SetState::record_link_change(InodeId inode_id) {
+  if (predates_revival(inode_id, counters_.revival_count())) counters_.set_old_link_changed_at(get_clock());
 }
 
 void SetState::finish_command() {

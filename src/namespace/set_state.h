@@ -36,6 +36,8 @@ class SetState {
   void start_command(const pb::SetCommand& command);
   // Skips the ids that a lost history may have issued: other sets may still hold their names and chunks.
   void record_revivals(const pb::SetCommand& command);
+  // Called for each change of the inode's entries or link count, which invalidates a scan by a repair.
+  void record_link_change(InodeId inode_id);
   void finish_command();
 
   [[nodiscard]] Timestamp get_clock() const { return counters_.clock(); }

@@ -89,11 +89,13 @@ Status check_directory_step(SetState& state, InodeId directory_id, StepContext& 
   return {};
 }
 
-Status check_link_step(SetState& state, InodeId inode_id, bool is_added, StepContext& context) {
+Status check_link_step(SetState& state, const pb::Step& step, StepContext& context) {
+  const bool is_added = step.has_add_link();
+  const InodeId inode_id = is_added ? step.add_link() : step.drop_link();
   SHOAL_ASSIGN(pb::Inode inode, get_inode(state, inode_id));
   if (is_directory(inode)) return ErrorCode::kNotPermitted;
   const std::uint32_t link_count = inode.attributes().link_count();
-  if (link_count == 0) return ErrorCode::kNotFound;
+  if (link_count == 0 && !step.has_restored_link()) return ErrorCode::kNotFound;
   if (is_added && link_count >= kMaxLinkCount) return ErrorCode::kTooManyLinks;
   if (state.command_version != 0 &&
       state.transactions.find_conflict({make_inode_key(inode_id), true}) != nullptr)
@@ -187,9 +189,8 @@ Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
       SHOAL_TRY(check_directory_step(state, step.remove_directory(), context));
       return context.outcome.attributes().directory().entry_count() == 0 ? Status() : ErrorCode::kNotEmpty;
     case pb::Step::kAddLink:
-      return check_link_step(state, step.add_link(), true, context);
     case pb::Step::kDropLink:
-      return check_link_step(state, step.drop_link(), false, context);
+      return check_link_step(state, step, context);
     case pb::Step::kSetParent:
       return check_directory_step(state, step.set_parent().directory_id(), context);
     case pb::Step::kHoldParent:
@@ -219,6 +220,8 @@ Status apply_step(SetState& state, const pb::Step& step, StepContext& context, T
       remove_directory(state, step.remove_directory());
       break;
     case pb::Step::kAddLink:
+      if (step.has_restored_link())
+        return restore_link(state, step.add_link(), step.restored_link().unlinked_at(), timestamp);
       return change_link_count(state, step.add_link(), 1, timestamp);
     case pb::Step::kDropLink:
       return change_link_count(state, step.drop_link(), -1, timestamp);

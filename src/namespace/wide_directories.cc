@@ -114,8 +114,9 @@ void put_wide_entries(SetState& state, const pb::InstallEntries& request, const 
     entry.set_inode_id(named_entry.inode_id());
     entry.set_file_type(named_entry.file_type());
     const EntryKeyParts parts{directory_id, hash_name(directory_id, named_entry.name()), named_entry.name()};
-    if (slots.contains(get_slot(parts.hash)))
-      put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
+    if (!slots.contains(get_slot(parts.hash))) continue;
+    put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
+    state.record_link_change(entry.inode_id());
   }
 }
 

@@ -71,6 +71,8 @@ class ClosedFileCollector {
   // Reads a batch of new orphan records. Returns true if more may follow.
   bool find_orphans();
   Task<> forget_removed_orphans();
+  // Reads the orphan records again after a revival or its repair.
+  void update_unrepaired_revival();
   // Updates unlinked_space_. Returns no orphan if their space is not worth the polls.
   std::vector<InodeId> select_candidates();
   // Polls the sessions that may have one of `candidates` open, and returns the other candidates.
@@ -83,7 +85,8 @@ class ClosedFileCollector {
   GarbageCollector& garbage_collector_;
   ChunkCollector& chunk_collector_;
   const FileUseLog& uses_;
-  absl::btree_map<InodeId, Orphan> orphans_;
+  std::uint64_t unrepaired_revival_ = context_.get_unrepaired_revival();
+  absl::btree_map<InodeId, Orphan> orphans_;  // Without those that predate unrepaired_revival_.
   std::string cursor_ = make_key(Table::kOrphan);
   Timestamp scanned_clock_ = 0;     // No record followed the cursor at this clock value.
   Timestamp last_acquired_at_ = 0;  // Acquired slots bring records before the cursor.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
+#include "layout/revivals.h"
 #include "namespace/garbage.h"
 #include "namespace/records.h"
 #include "server/decision_collector.h"
@@ -137,7 +138,9 @@ Task<Status> GarbageCollector::collect_orphans() {
   const Timestamp deadline = get_past_clock(kOrphanGracePeriod);
   const Timestamp last_acquired_at = context_.state.get_identity().last_acquired_at();
   if (deadline == 0 || deadline < last_acquired_at) co_return {};
-  if (orphan_cursor_set_at_ <= last_acquired_at) orphan_cursor_ = make_key(Table::kOrphan);
+  const std::uint64_t revival = context_.get_unrepaired_revival();
+  if (std::exchange(unrepaired_revival_, revival) != revival || orphan_cursor_set_at_ <= last_acquired_at)
+    orphan_cursor_ = make_key(Table::kOrphan);
   SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
   // Unanswered requests can fill a holder's connection, so its renewals may not have arrived.
   if (context_.loop.now() < reads_blocked_at_ + kOrphanGracePeriod) co_return {};
@@ -145,7 +148,9 @@ Task<Status> GarbageCollector::collect_orphans() {
   const std::string end = make_key(Table::kOrphan, deadline + 1);
   std::string first_kept_key = end;
   const auto is_closed = [&](std::string_view key, std::string_view /*value*/) {
-    if (!may_be_open(parse_inode_id(key)) &&
+    const InodeId inode_id = parse_inode_id(key);
+    if (predates_revival(inode_id, revival)) return false;
+    if (!may_be_open(inode_id) && context_.get_unrepaired_revival() == revival &&
         context_.state.get_identity().last_acquired_at() == last_acquired_at) {
       return true;
     }

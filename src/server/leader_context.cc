@@ -42,6 +42,12 @@ Task<> LeaderContext::wait_for_verified_ownership() {
   while (!is_ownership_verified()) co_await command_applied.wait();
 }
 
+std::uint64_t LeaderContext::get_unrepaired_revival() const {
+  const std::uint64_t revival_count =
+      std::max(layout.get_revival_count(), state.get_counters().revival_count());
+  return revival_count > layout.get_repaired_revival_count() ? revival_count : 0;
+}
+
 Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,
                                              Urgency urgency) {
   if (!is_ownership_verified() && depends_on_ownership(command)) co_await wait_for_verified_ownership();

@@ -20,6 +20,9 @@ struct LeaderContext {
   // False from a revival until the log records that no other set owns a slot that the state has.
   [[nodiscard]] bool is_ownership_verified();
   Task<> wait_for_verified_ownership();
+  // Returns the number of the last revival, or 0 if a repair has followed it. An orphan that predates it may
+  // still have a name, and must not be removed.
+  [[nodiscard]] std::uint64_t get_unrepaired_revival() const;
 
   // Returns the state machine's response, or the log's error as its outcome. A command that depends on the
   // ownership of slots first waits until that is verified, and so does call_mutation.

@@ -40,7 +40,9 @@ bool consumes_space(const pb::SetRequest& request) {
   if (request.has_append() || request.set_extended_attribute().has_value()) return true;
   if (get_acl_size(request) > 0) return true;
   return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
-    return step->has_create_entry() || step->has_create_inode() || step->has_add_link();
+    // A full volume needs its repair to free the files from before a revival.
+    return step->has_create_entry() || step->has_create_inode() ||
+           (step->has_add_link() && !step->has_restored_link());
   });
 }
 

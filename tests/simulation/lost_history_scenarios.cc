@@ -138,16 +138,22 @@ class RevivalTestBed {
     expect_success(client->rename(source, destination), "renaming " + source.name);
   }
 
-  // Runs two repairs concurrently, and returns the id of /lost+found.
-  InodeId repair_names() {
+  Task<Status> start_repair() {
+    return fsck::repair_names(cluster.get_admin(), {.bucket_count = 1024}, [](const std::string&) {});
+  }
+
+  void run_two_repairs() {
     std::vector<Task<Status>> repairs;
-    while (repairs.size() < 2)
-      repairs.push_back(
-          fsck::repair_names(cluster.get_admin(), {.bucket_count = 1024}, [](const std::string&) {}));
+    while (repairs.size() < 2) repairs.push_back(start_repair());
     EventLoop& loop = cluster.get_admin().get_transport().get_loop();
     for (const Status& status : simulation_.run_task(await_all(loop, std::move(repairs)), 1h)) {
       if (!status) fail_scenario("a repair failed: {}", status.error().to_string());
     }
+  }
+
+  // Runs two repairs concurrently, and returns the id of /lost+found.
+  InodeId repair_names() {
+    run_two_repairs();
     return look_up_inode({kRootInodeId, "lost+found"});
   }
 
@@ -553,6 +559,99 @@ void run_repair_of_split_renames(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// Old files get two names and one link, through a lost rename or a lost link count, and lose one name before
+// the repair. Large files are freed by the ClosedFileCollector, and small ones by the GarbageCollector.
+void run_removal_before_repair(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
+  const std::string content(simulation.get_seed() % 2 == 0 ? 2 * kChunkSize : 100, 'o');
+  // The inode of "remote" is on the intact set.
+  bed.create_file({intact_id, "remote"}, content);
+  bed.rename_entry({intact_id, "remote"}, {revived_id, "remote"});
+  for (const char* name : {"local", "replaced", "removed"}) bed.create_file({revived_id, name}, content);
+  const InodeId linked_id = bed.create_file({revived_id, "linked"}, content);
+  bed.stop_survivor(2);
+  for (const char* name : {"remote", "local", "replaced"})
+    bed.rename_entry({revived_id, name}, {intact_id, name});
+  expect_value(bed.run_task(bed.client->link(linked_id, {intact_id, "linked"})), "linking a file");
+  simulation.run_for(10s);
+  bed.revive_set();
+
+  bed.create_file({intact_id, "new"});
+  bed.rename_entry({intact_id, "new"}, {intact_id, "replaced"});
+  for (const Location& location :
+       {Location{intact_id, "remote"}, Location{revived_id, "local"}, Location{revived_id, "linked"},
+        Location{revived_id, "removed"}, Location{intact_id, "replaced"}}) {
+    bed.expect_success(bed.client->unlink(location), "removing " + location.name);
+  }
+  const std::vector<Location> kept{
+      {revived_id, "remote"}, {intact_id, "local"}, {revived_id, "replaced"}, {intact_id, "linked"}};
+  simulation.run_for(2min);
+  bed.cluster.find_leader(1)->machine.crash();
+  bed.cluster.start_all_nodes();
+  simulation.run_for(2min);
+  bed.expect_content(kept, content);
+  expect_true(bed.check_volume().orphan_count == kept.size() + 1,
+              "the new file was kept, or an old one freed");
+  bed.wait_for_warning("frees no space");
+
+  bed.run_two_repairs();
+  simulation.run_for(2min);
+  bed.expect_content(kept, content);
+  const FsckReport report = bed.check_volume();
+  expect_true(report.is_clean() && report.orphan_count == 0 && report.file_count == kept.size(),
+              "after the repair: fault_count={} orphan_count={} file_count={}", report.fault_count,
+              report.orphan_count, report.file_count);
+  expect_true(bed.cluster.fetch_status().warnings().empty(), "the status still has a warning");
+}
+
+// Alternates the name of a file between `source` and `destination` until `is_stopped`.
+Task<Status> rename_repeatedly(Client& client, Location source, Location destination,
+                               const bool& is_stopped) {
+  while (!is_stopped) {
+    SHOAL_CO_TRY(co_await client.rename(source, destination));
+    SHOAL_CO_TRY(co_await client.rename(destination, source));
+  }
+  co_return {};
+}
+
+Task<Status> run_repair_and_stop(RevivalTestBed& bed, bool& is_stopped) {
+  const Status status = co_await bed.start_repair();
+  is_stopped = true;
+  co_return status;
+}
+
+// A scan can miss a name that is being renamed, so the repair must not free old files on its evidence.
+// Renames of a new file do not matter.
+void run_repair_beside_renames(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
+  bed.create_file({revived_id, "old"});
+  bed.stop_survivor(2);
+  bed.rename_entry({revived_id, "old"}, {intact_id, "old"});
+  simulation.run_for(10s);
+  bed.revive_set();
+  bed.expect_success(bed.client->unlink({revived_id, "old"}), "removing one of two names");
+  bed.create_file({intact_id, "new"});
+
+  for (const std::string name : {"old", "new"}) {
+    bool is_stopped = false;
+    std::vector<Task<Status>> tasks;
+    tasks.push_back(run_repair_and_stop(bed, is_stopped));
+    tasks.push_back(rename_repeatedly(*bed.client, {intact_id, name}, {revived_id, name}, is_stopped));
+    EventLoop& loop = bed.cluster.get_admin().get_transport().get_loop();
+    const std::vector<Status> statuses = simulation.run_task(await_all(loop, std::move(tasks)), 1h);
+    expect_true(statuses[1].code() == ErrorCode::kOk, "renaming {} failed", name);
+    expect_true(statuses[0].code() == (name == "old" ? ErrorCode::kUnavailable : ErrorCode::kOk),
+                "the repair has another result beside renames of the {} file", name);
+    simulation.run_for(2min);
+    bed.expect_content({{intact_id, "old"}});
+  }
+  bed.cluster.expect_clean_fsck();
+}
+
 // The revival closes a cycle of directories, and loses a wide directory into which an old file was moved.
 void run_repair_of_unreachable_trees(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
@@ -592,6 +691,8 @@ const DirectedScenarios kScenarios{
     {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries<false>},
     {"repeated-handoff-of-wide-entries", run_repeated_import_of_wide_entries<true>},
     {"repair-of-split-renames", run_repair_of_split_renames},
+    {"removal-before-repair", run_removal_before_repair},
+    {"repair-beside-renames", run_repair_beside_renames},
     {"repair-of-unreachable-trees", run_repair_of_unreachable_trees},
     {"repeated-revival", run_repeated_revival},
     {"fsck-after-lost-content", run_fsck_after_lost_content},

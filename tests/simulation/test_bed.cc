@@ -1,5 +1,6 @@
 #include "simulation/test_bed.h"
 
+#include "admin/fsck/name_repair.h"
 #include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/linearizability_checker.h"
@@ -152,6 +153,14 @@ void TestBed::verify_convergence() {
   verify_history();
   cluster_.expect_clean_fsck();
   remove_subtree(kRootInodeId);
+  // The procedure of a revival ends with a repair, before which the files that predate it are not freed.
+  AdminClient& admin = cluster_.get_admin();
+  if (expect_value(simulation_.run_task(admin.fetch_layout()), "fetching the layout").get_revival_count() !=
+      0) {
+    expect_value(simulation_.run_task(
+                     fsck::repair_names(admin, {.bucket_count = 1024}, [](const std::string&) {}), 1h),
+                 "the repair");
+  }
   expect_space_freed();
   cluster_.expect_clean_fsck();
 }

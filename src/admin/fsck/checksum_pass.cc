@@ -89,12 +89,18 @@ class PageChecker final : public RecordVisitor {
     buckets_.add_fact(buckets_.find_index(blob), 1, {kBlobSize, blob.slot, blob.id, end});
   }
 
-  void visit_orphan(InodeId inode_id) override {
+  void visit_orphan(InodeId inode_id, Timestamp /*unlinked_at*/) override {
     ++report_.orphan_count;
     buckets_.add_fact(buckets_.find_index(inode_id), 1, {kOrphan, inode_id});
   }
 
-  void visit_intent(const pb::Intent& /*intent*/) override { ++report_.intent_count; }
+  void visit_intent(const pb::Intent& intent) override {
+    ++report_.intent_count;
+    const pb::Step& step = intent.step();
+    if (step.has_drop_link()) report_.add_unsafe_file(step.drop_link());
+    if (step.has_insert_entry()) report_.add_unsafe_file(step.insert_entry().entry().inode_id());
+  }
+
   void visit_aborted_widening(const pb::Widening& /*widening*/) override {}
 
   Task<Status> check_requirements(Router& router) {

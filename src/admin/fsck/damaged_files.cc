@@ -20,7 +20,7 @@ class BlobOwnerFinder final : public RecordVisitor {
   void visit_chunk(ChunkName /*chunk*/, const pb::Chunk& /*record*/) override {}
   void visit_block_range(InodeId /*inode_id*/, BlockRange /*blocks*/) override {}
   void visit_blob(BlobName /*blob*/, std::uint64_t /*size*/) override {}
-  void visit_orphan(InodeId /*inode_id*/) override {}
+  void visit_orphan(InodeId /*inode_id*/, Timestamp /*unlinked_at*/) override {}
   void visit_intent(const pb::Intent& /*intent*/) override {}
   void visit_aborted_widening(const pb::Widening& /*widening*/) override {}
 

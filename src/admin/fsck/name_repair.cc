@@ -8,6 +8,7 @@
 #include "client/lookup.h"
 #include "client/steps.h"
 #include "common/escape.h"
+#include "layout/revivals.h"
 
 namespace shoal::fsck {
 namespace {
@@ -15,10 +16,12 @@ namespace {
 constexpr std::string_view kLostAndFoundName = "lost+found";
 // Bounds the steps of one transaction. The next pass continues.
 constexpr std::size_t kMaxRepairedLinkCount = 64;
+constexpr Duration kRetryDelay = 200ms;
 
-pb::Step make_add_link(InodeId inode_id) {
+pb::Step make_add_link(const MisnamedInode& inode) {
   pb::Step step;
-  step.set_add_link(inode_id);
+  step.set_add_link(inode.inode_id);
+  step.mutable_restored_link()->set_unlinked_at(inode.unlinked_at);
   return step;
 }
 
@@ -49,11 +52,14 @@ class NameRepair {
     SHOAL_CO_TRY(co_await client_.connect(options.settle_timeout));
     SHOAL_CO_TRY(co_await session_.router.fetch_layout(options.settle_timeout));
     const auto fetch_recorded_layout = [&admin] { return admin.fetch_layout(); };
+    std::optional<MonotonicTime> deadline;
     while (true) {
+      SHOAL_CO_ASSIGN(const VolumeLayout layout, co_await admin.fetch_layout());
+      revival_count_ = layout.get_revival_count();
       FsckReport report;
       SHOAL_CO_TRY(co_await check_ownership(session_.router, fetch_recorded_layout, options, report));
       const bool has_all_owners = report.is_clean();
-      SHOAL_CO_TRY(co_await check_namespace(session_.router, options, report));
+      SHOAL_CO_ASSIGN(stable_inodes_, co_await check_names(session_.router, options, revival_count_, report));
       if (!has_all_owners || report.may_have_missed_slots) {
         co_return Error{ErrorCode::kUnavailable,
                         "a repair needs one stable owner for each slot: run `shoal rebalance wait` first"};
@@ -63,15 +69,49 @@ class NameRepair {
                                             options.lost_wide_directory_ids.end());
       SHOAL_CO_ASSIGN(const auto lost_ids, co_await omit_wide_directories(report.lost_wide_directory_ids));
       if (std::exchange(options.lost_wide_directory_ids, lost_ids) != lost_ids) continue;
-      has_repaired_ = false;
-      SHOAL_CO_TRY(co_await repair_inodes(report));
-      if (!has_repaired_) break;
+      has_repaired_ = has_deferred_work_ = false;
+      // Link counts come first: they prevent the loss of files, and do not depend on /lost+found.
+      SHOAL_CO_TRY(co_await raise_link_counts(report));
+      if (!has_repaired_ && layout.get_repaired_revival_count() < revival_count_)
+        SHOAL_CO_TRY(co_await release_orphans(admin, report));
+      if (!has_repaired_) SHOAL_CO_TRY(co_await repair_entries(report));
+      if (has_repaired_) {
+        deadline.reset();
+        continue;
+      }
+      const MonotonicTime now = session_.get_loop().now();
+      if (!deadline) deadline = now + options.settle_timeout;
+      if (!has_deferred_work_ || now >= *deadline) break;
+      co_await sleep_for(session_.get_loop(), kRetryDelay);
     }
     co_await client_.disconnect(options.settle_timeout);
-    co_return {};
+    if (!has_deferred_work_) co_return {};
+    co_return make_error(
+        ErrorCode::kUnavailable,
+        "the repair is incomplete, because files from before the revival changed during every "
+        "check for {} s: pause the clients and repeat it",
+        options.settle_timeout / 1s);
   }
 
  private:
+  // A scan can miss a name that is being renamed. A repair would then give the inode a name too many.
+  [[nodiscard]] bool has_exact_names(InodeId inode_id) const {
+    return stable_inodes_ >=
+           (predates_revival(inode_id, revival_count_) ? StableInodes::kBeforeRevival : StableInodes::kAll);
+  }
+
+  // Lets the sets free the orphans from before the revival, if the check proves that none has a name.
+  Task<Status> release_orphans(AdminClient& admin, const FsckReport& report) {
+    if (stable_inodes_ == StableInodes::kNone ||
+        predates_revival(report.min_unsafe_file_id, revival_count_)) {
+      has_deferred_work_ = true;
+      co_return {};
+    }
+    pb::ConfigRequest request;
+    request.set_record_repair(revival_count_);
+    co_return to_status(co_await admin.call(std::move(request)));
+  }
+
   Task<Result<std::set<InodeId>>> omit_wide_directories(const std::set<InodeId>& directory_ids) {
     std::set<InodeId> remaining_ids;
     for (const InodeId directory_id : directory_ids) {
@@ -82,19 +122,25 @@ class NameRepair {
     co_return remaining_ids;
   }
 
-  Task<Status> repair_inodes(const FsckReport& report) {
-    naming_directory_ids_.clear();
-    // Link counts come first: they prevent the loss of files, and do not depend on /lost+found.
+  // Needs no exact names: a link too many only keeps a file.
+  Task<Status> raise_link_counts(const FsckReport& report) {
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (S_ISDIR(inode.file_type)) {
-        std::vector<InodeId>& directory_ids = naming_directory_ids_[inode.inode_id];
-        for (const auto& [directory_id, name] : inode.names) directory_ids.push_back(directory_id);
-      } else if (inode.names.size() > inode.link_count) {
-        SHOAL_CO_TRY(ignore_concurrent_change(co_await raise_link_count(inode)));
-      }
+      if (inode.lacks_links()) SHOAL_CO_TRY(ignore_concurrent_change(co_await raise_link_count(inode)));
+    }
+    co_return {};
+  }
+
+  Task<Status> repair_entries(const FsckReport& report) {
+    naming_directory_ids_.clear();
+    for (const MisnamedInode& inode : report.misnamed_inodes) {
+      if (!S_ISDIR(inode.file_type)) continue;
+      std::vector<InodeId>& directory_ids = naming_directory_ids_[inode.inode_id];
+      for (const auto& [directory_id, name] : inode.names) directory_ids.push_back(directory_id);
     }
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (S_ISDIR(inode.file_type)) {
+      if (!has_exact_names(inode.inode_id)) {
+        has_deferred_work_ = true;
+      } else if (S_ISDIR(inode.file_type)) {
         SHOAL_CO_TRY(ignore_concurrent_change(co_await repair_directory(inode)));
       } else if (inode.names.size() < inode.link_count) {
         SHOAL_CO_TRY(ignore_concurrent_change(co_await add_file_names(inode)));
@@ -111,9 +157,9 @@ class NameRepair {
     const std::size_t added_count = std::min(inode.names.size() - inode.link_count, kMaxRepairedLinkCount);
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
-      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode.inode_id), inode));
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode), inode));
       for (std::size_t index = 1; index < added_count; ++index)
-        SHOAL_CO_TRY(co_await transaction.prepare(make_add_link(inode.inode_id)));
+        SHOAL_CO_TRY(co_await transaction.prepare(make_add_link(inode)));
       co_return co_await transaction.commit({});
     };
     SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
@@ -128,7 +174,7 @@ class NameRepair {
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
       // These two steps only advance the change time, which makes a concurrent repair skip the inode.
-      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode.inode_id), inode));
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode), inode));
       SHOAL_CO_TRY(co_await transaction.prepare(make_drop_link(inode.inode_id)));
       for (const Location& location : locations) {
         SHOAL_CO_TRY(co_await transaction.prepare(
@@ -189,6 +235,11 @@ class NameRepair {
       set_parent.mutable_set_parent()->set_parent_id(kept.directory_id);
       set_parent.mutable_set_parent()->set_recalls_permissions(true);
       SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, std::move(set_parent), inode));
+      // Neither a move nor another repair need advance the change time. From here on, the lock excludes both.
+      if (!inode.names.empty()) {
+        SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(session_, kept));
+        if (outcome.entry().inode_id() != inode.inode_id) co_return ErrorCode::kStaleHandle;
+      }
       for (const Location& location : locations) {
         if (location == kept && !inode.names.empty()) continue;
         const pb::EntryName name = session_.make_entry_name(location);
@@ -223,7 +274,8 @@ class NameRepair {
       if (entry == entries.end()) continue;
       const Location source{directory.parent_id, entry->name};
       SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(directory_id, 1));
-      SHOAL_CO_TRY(co_await client_.rename(source, locations.front(), RenameMode::kNoReplace));
+      SHOAL_CO_TRY(co_await client_.rename(source, locations.front(), RenameMode::kNoReplace,
+                                           {.source = directory_id, .destination = {}}));
       record_new_name(directory_id, locations.front());
       co_return {};
     }
@@ -284,7 +336,11 @@ class NameRepair {
   RepairLogger log_repair_;
   // For each misnamed directory of the current pass, the directories that have an entry for it.
   std::map<InodeId, std::vector<InodeId>> naming_directory_ids_;
-  bool has_repaired_ = false;  // In the current pass.
+  // These describe the current pass.
+  std::uint64_t revival_count_ = 0;
+  StableInodes stable_inodes_ = StableInodes::kNone;
+  bool has_repaired_ = false;
+  bool has_deferred_work_ = false;  // A concurrent change has made a part of the check inconclusive.
 };
 
 }  // namespace

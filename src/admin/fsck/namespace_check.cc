@@ -1,6 +1,7 @@
 #include "admin/fsck/namespace_check.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "admin/fsck/checksum_pass.h"
 #include "admin/fsck/fault_paths.h"
@@ -63,6 +64,19 @@ bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& aft
   return std::ranges::equal(before, after, [&after](const auto& earlier, const auto& later) {
     return !is_handing_off(after, later.first) &&
            earlier.second.identity().SerializeAsString() == later.second.identity().SerializeAsString();
+  });
+}
+
+// `before` and `after` must have the same sets.
+bool has_stable_old_links(const SetDescriptions& before, const SetDescriptions& after,
+                          std::uint64_t revival_count) {
+  return std::ranges::all_of(before, [&](const auto& set) {
+    const pb::SetCounters& earlier = set.second.counters();
+    const pb::SetCounters& later = after.at(set.first).counters();
+    // A set records such changes only after it has learned of the revival.
+    return earlier.clock() == later.clock() || (earlier.revival_count() >= revival_count &&
+                                                earlier.revival_version() == later.revival_version() &&
+                                                earlier.old_link_changed_at() == later.old_link_changed_at());
   });
 }
 
@@ -130,8 +144,19 @@ class SuspectList {
   [[nodiscard]] bool contains(const ObjectName& name) const { return suspects_.contains(name); }
   [[nodiscard]] std::size_t size() const { return suspects_.size(); }
 
+  void report_unverified_objects() {
+    report_.unverified_count += suspects_.size();
+    for (const auto& [name, suspect] : suspects_) report_unsafe_file(suspect.finding);
+  }
+
  private:
+  void report_unsafe_file(const Finding& finding) {
+    if (finding.misnamed_inode && finding.misnamed_inode->lacks_links())
+      report_.add_unsafe_file(finding.misnamed_inode->inode_id);
+  }
+
   void report_finding(const ObjectName& name, Finding finding) {
+    report_unsafe_file(finding);
     report_.leaked_chunk_count += finding.leaked_chunk_count;
     for (Fault& fault : finding.faults) report_.add_fault(std::move(fault));
     if (finding.misnamed_inode && report_.misnamed_inodes.size() < FsckReport::kMaxMisnamedInodeCount)
@@ -174,7 +199,7 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
     is_selected = [&suspects](const ObjectName& name) { return suspects.contains(name); };
     co_await sleep_for(loop, kScanInterval);
   }
-  report.unverified_count += suspects.size();
+  suspects.report_unverified_objects();
   co_return {};
 }
 
@@ -234,6 +259,19 @@ Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& re
     for (const Fault& fault : std::exchange(report.faults, {})) options.consume_fault(fault);
   }
   co_return {};
+}
+
+Task<Result<StableInodes>> check_names(Router& router, FsckOptions options, std::uint64_t revival_count,
+                                       FsckReport& report) {
+  SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
+  SHOAL_CO_TRY(co_await check_namespace(router, std::move(options), report));
+  SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
+  if (!std::ranges::equal(std::views::keys(before), std::views::keys(after)) ||
+      !has_stable_owners(before, after))
+    co_return StableInodes::kNone;
+  if (is_unchanged(before, after)) co_return StableInodes::kAll;
+  co_return has_stable_old_links(before, after, revival_count) ? StableInodes::kBeforeRevival
+                                                               : StableInodes::kNone;
 }
 
 }  // namespace shoal::fsck

@@ -113,7 +113,7 @@ std::optional<Fault> decode_block_range(const pb::Record& record, RecordVisitor&
 
 std::optional<Fault> decode_orphan(const pb::Record& record, RecordVisitor& visitor) {
   if (record.key().size() != 1 + sizeof(Timestamp) + kIdSize) return make_decoding_fault(record);
-  visitor.visit_orphan(parse_inode_id(record.key()));
+  visitor.visit_orphan(parse_inode_id(record.key()), read_big_endian<Timestamp>(record.key(), 1));
   return std::nullopt;
 }
 

@@ -40,7 +40,7 @@ class RecordVisitor {
   virtual void visit_blob(BlobName blob, std::uint64_t size) = 0;
   // Once for each blob that the extents of `chunk` name. `end` is the least size that covers them.
   virtual void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) = 0;
-  virtual void visit_orphan(InodeId inode_id) = 0;
+  virtual void visit_orphan(InodeId inode_id, Timestamp unlinked_at) = 0;
   virtual void visit_intent(const pb::Intent& intent) = 0;
   // Until the widening finishes, sets may hold outdated copies of its directory's entries.
   virtual void visit_aborted_widening(const pb::Widening& widening) = 0;

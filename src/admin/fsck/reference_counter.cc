@@ -65,8 +65,8 @@ void ReferenceCounter::visit_blob_reference(BlobName blob, std::uint64_t end, Ch
   counts.chunk = chunk;
 }
 
-void ReferenceCounter::visit_orphan(InodeId inode_id) {
-  if (is_selected_(inode_id)) inodes_[inode_id].has_orphan_record = true;
+void ReferenceCounter::visit_orphan(InodeId inode_id, Timestamp unlinked_at) {
+  if (is_selected_(inode_id)) inodes_[inode_id].unlinked_at = unlinked_at;
 }
 
 void ReferenceCounter::visit_intent(const pb::Intent& intent) {
@@ -106,6 +106,8 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
     finding.leaked_chunk_count = inode.chunk_indexes.count_values();
     return finding;
   }
+  // The removal of a file that a revival has damaged ends its faults, although only a repair frees it.
+  if (revived_at_ != 0 && inode.attributes->link_count() == 0 && inode.unlinked_at) return finding;
   if (!IntervalSet(inode.attributes->stripes().reserved_bounds()).contains(inode.chunk_indexes)) {
     add_fault(finding, FaultKind::kUnreservedChunk,
               "inode {} has chunks outside its reserved ranges: change_time={}", inode_id,
@@ -115,7 +117,7 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
     add_fault(finding, FaultKind::kInconsistentContent, "inode {} {}: change_time={}", inode_id,
               *inconsistency, inode.attributes->change_time());
   }
-  if (inode.attributes->link_count() == 0 && !inode.has_orphan_record) {
+  if (inode.attributes->link_count() == 0 && !inode.unlinked_at) {
     add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",
               inode_id);
   }
@@ -153,15 +155,17 @@ std::optional<MisnamedInode> ReferenceCounter::find_misnamed_inode(const InodeCo
   const pb::Attributes& attributes = *inode.attributes;
   const std::uint32_t expected_count = get_expected_reference_count(attributes);
   const InodeId parent_id = attributes.directory().parent_id();
-  if (expected_count == 0 || (inode.references.size() == expected_count &&
-                              (parent_id == 0 || inode.references.front().directory_id == parent_id))) {
+  if ((expected_count == 0 && attributes.has_directory()) ||
+      (inode.references.size() == expected_count &&
+       (parent_id == 0 || inode.references.front().directory_id == parent_id))) {
     return std::nullopt;
   }
   MisnamedInode misnamed{.inode_id = attributes.inode_id(),
                          .file_type = attributes.mode() & S_IFMT,
                          .link_count = attributes.link_count(),
                          .parent_id = parent_id,
-                         .change_time = attributes.change_time()};
+                         .change_time = attributes.change_time(),
+                         .unlinked_at = inode.unlinked_at.value_or(0)};
   for (const Reference& reference : inode.references)
     misnamed.names.emplace_back(reference.directory_id, reference.name);
   return misnamed;

@@ -37,7 +37,7 @@ class ReferenceCounter final : public RecordVisitor {
   void visit_block_range(InodeId inode_id, BlockRange blocks) override;
   void visit_blob(BlobName blob, std::uint64_t size) override;
   void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) override;
-  void visit_orphan(InodeId inode_id) override;
+  void visit_orphan(InodeId inode_id, Timestamp unlinked_at) override;
   void visit_intent(const pb::Intent& intent) override;
   void visit_aborted_widening(const pb::Widening& widening) override;
 
@@ -63,7 +63,7 @@ class ReferenceCounter final : public RecordVisitor {
     std::uint64_t wide_entry_count = 0;
     IntervalSet chunk_indexes;
     ContentCheck content;
-    bool has_orphan_record = false;
+    std::optional<Timestamp> unlinked_at;  // Of its orphan record.
   };
 
   struct BlobCounts {

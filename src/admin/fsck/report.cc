@@ -1,6 +1,9 @@
 #include "admin/fsck/report.h"
 
+#include <algorithm>
 #include <utility>
+
+#include "layout/placement.h"
 
 namespace shoal {
 
@@ -55,6 +58,10 @@ std::string_view get_fault_name(FaultKind kind) {
 void FsckReport::add_fault(Fault fault) {
   ++fault_count;
   if (fault.inode_id != 0 || fault_count <= kMaxListedFaultCount) faults.push_back(std::move(fault));
+}
+
+void FsckReport::add_unsafe_file(std::uint64_t inode_id) {
+  min_unsafe_file_id = std::min(min_unsafe_file_id, inode_id - get_first_hash(get_slot(inode_id)));
 }
 
 }  // namespace shoal

@@ -1,6 +1,8 @@
 // The options and the result of a volume check.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -74,7 +76,10 @@ struct MisnamedInode {
   std::uint32_t link_count = 0;
   std::uint64_t parent_id = 0;
   std::int64_t change_time = 0;
+  std::uint64_t unlinked_at = 0;                               // Of its orphan record.
   std::vector<std::pair<std::uint64_t, std::string>> names{};  // Each with the id of its directory.
+
+  [[nodiscard]] bool lacks_links() const { return !S_ISDIR(file_type) && names.size() > link_count; }
 
   friend bool operator==(const MisnamedInode&, const MisnamedInode&) = default;
 };
@@ -84,6 +89,8 @@ struct FsckReport {
   static constexpr std::size_t kMaxMisnamedInodeCount = 100'000;
 
   void add_fault(Fault fault);
+  // For a file that may have more names than links, now or once a prepared step is applied.
+  void add_unsafe_file(std::uint64_t inode_id);
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
   [[nodiscard]] bool is_complete() const { return unverified_count == 0 && !may_have_missed_slots; }
 
@@ -95,6 +102,8 @@ struct FsckReport {
   std::vector<MisnamedInode> misnamed_inodes;       // The first kMaxMisnamedInodeCount.
   std::set<std::uint64_t> cyclic_directory_ids;     // One of each cycle.
   std::set<std::uint64_t> lost_wide_directory_ids;  // They have wide entries, but are missing or narrow.
+  // The least id, without its slot, that add_unsafe_file has received. That is the oldest of those files.
+  std::uint64_t min_unsafe_file_id = UINT64_MAX;
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.

@@ -5,6 +5,7 @@ With --unrepaired, each file must have exactly one of its two names before any r
 A directory whose inode is on set 2 also moves within set 1, which leaves it a wrong parent id.
 """
 # Properties: seconds=20 variant=early-removal
+import os
 import signal
 import sys
 import time
@@ -37,8 +38,11 @@ def check_promise():
             if (results := [client.read_file(path) for path in paths]).count(b"content") != 1:
                 return f"{paths[0]} does not have exactly one of its names: {results=}"
         return None
+    mount_path = cluster.mount_volume()
     if "--early-removal" in sys.argv:
-        client.unlink(f"{revived}/sent")
+        os.unlink(f"{mount_path}{revived}/sent")
+        if client.read_file(f"{intact}/sent") != b"content" or read_file(f"{mount_path}{intact}/sent") != b"content":
+            return "the removal of one name has made the other unreadable"
     repair = cluster.run_admin("fsck", "--repair")
     client.unlink(f"{revived}/sent")
     for old_path, new_path in renames.items():
@@ -47,7 +51,7 @@ def check_promise():
             return f"{old_path} does not have exactly one name: {results=}"
     if repair.returncode != 0:
         return f"the volume is not clean after the repair: {repair.stdout}"
-    if read_file(f"{cluster.mount_volume()}{parent}{moved}/file") != b"content":
+    if read_file(f"{mount_path}{parent}{moved}/file") != b"content":
         return "the file in the moved directory has other content"
 
 
