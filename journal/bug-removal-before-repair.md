@@ -20,7 +20,9 @@ It also verifies the name that a directory keeps while it holds the directory's 
 **Cost.** Removed old files keep their space until the repair, and `shoal status` warns meanwhile. A repair fails while clients keep renaming or removing old files, and takes one more pass.
 New fields in the layout, the set's counters and `Step`, and one request to the store.
 
-**Tests.** That variant, and the scenarios `removal-before-repair` and `repair-beside-renames`.
+**Tests.** That variant, and the scenarios `removal-before-repair` and `repair-beside-renames`. No test covers the check of a directory's kept name, or a repair of a full volume.
+
+**Changed tests.** After a revival, the simulator's final check runs a repair before it requires all space to be free. The variant now removes the name through a mount, and reads the other before the repair.
 
 **Open.** A set that has not learned of the revival still frees the file: `durability/isolated-set-misses-revival` is expected to fail. It cannot tell that case from an outage of the store, during which it must free files.
 From reading: a set that has issued over 2^35 ids for each revival takes its later files for new ones.

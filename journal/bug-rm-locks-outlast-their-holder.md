@@ -7,3 +7,5 @@ only one of up to 1,024 shared holders at a time. It now starts all, and the ren
 
 **`library/outage-during-rm-blocks-rename`, open.** If the deciding set fails, the locks on other sets stay until it returns. Releasing them without its
 decision would let an unlink take effect after its directory has left the tree, which is a loss. Deciding on the set of the tree's root would only move the wait to that set's failure.
+A design that was not built: the deciding leader proposes the commit only within a fixed time of a first step of its own, and the other sets release their locks after a longer time.
+That needs a new log command and one more round trip for each removal.

@@ -255,7 +255,7 @@ No second reader has checked these restorations.
 | Mounts in a PID namespace run without LeakSanitizer | Leaks on the paths of callers without a process id | The sanitizer needs that namespace's `/proc`. Not attempted |
 | `inherited-descriptor-loses-position`, `io-uring-reads-quiet-file` | The first accepts `EIO` for the second read. The second became an expected failure | An open bug in the README, and a regression for unchanged files. Both still fail on a repeated byte |
 | `undecided-directory-time` | An aborted rename advances its directory's times | The product does so, which only the journal said. `docs/posix.md` now does |
-| `revival-leaves-file-without-name` | It runs `fsck --repair` first, and accepts a name in `/lost+found` | That is the documented procedure, outside P1. Its variant `early-removal` keeps the open case |
+| `revival-leaves-file-without-name` | It runs `fsck --repair` first, and accepts a name in `/lost+found` | That is the documented procedure, outside P1. Its variant `early-removal` removes a name first |
 | `ProxyTestBed::connect_reader` | It skips sessions whose 8 candidate slots have one owner | They have no second proxy |
 
 ### Changed with the documented behaviour

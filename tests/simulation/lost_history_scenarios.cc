@@ -138,8 +138,9 @@ class RevivalTestBed {
     expect_success(client->rename(source, destination), "renaming " + source.name);
   }
 
-  Task<Status> start_repair() {
-    return fsck::repair_names(cluster.get_admin(), {.bucket_count = 1024}, [](const std::string&) {});
+  Task<Status> start_repair(Duration timeout = FsckOptions().settle_timeout) {
+    return fsck::repair_names(cluster.get_admin(), {.settle_timeout = timeout, .bucket_count = 1024},
+                              [](const std::string&) {});
   }
 
   void run_two_repairs() {
@@ -617,7 +618,7 @@ Task<Status> rename_repeatedly(Client& client, Location source, Location destina
 }
 
 Task<Status> run_repair_and_stop(RevivalTestBed& bed, bool& is_stopped) {
-  const Status status = co_await bed.start_repair();
+  const Status status = co_await bed.start_repair(10s);
   is_stopped = true;
   co_return status;
 }
@@ -629,6 +630,7 @@ void run_repair_beside_renames(Simulation& simulation) {
   const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
   const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
   bed.create_file({revived_id, "old"});
+  bed.create_file({intact_id, "undamaged"});
   bed.stop_survivor(2);
   bed.rename_entry({revived_id, "old"}, {intact_id, "old"});
   simulation.run_for(10s);
@@ -636,15 +638,17 @@ void run_repair_beside_renames(Simulation& simulation) {
   bed.expect_success(bed.client->unlink({revived_id, "old"}), "removing one of two names");
   bed.create_file({intact_id, "new"});
 
-  for (const std::string name : {"old", "new"}) {
+  for (const std::string name : {"old", "undamaged", "new"}) {
+    // A rename within one set has no intent and leaves no finding, so only the set's counters show it.
+    const Location destination{name == "undamaged" ? intact_id : revived_id, "renamed"};
     bool is_stopped = false;
     std::vector<Task<Status>> tasks;
     tasks.push_back(run_repair_and_stop(bed, is_stopped));
-    tasks.push_back(rename_repeatedly(*bed.client, {intact_id, name}, {revived_id, name}, is_stopped));
+    tasks.push_back(rename_repeatedly(*bed.client, {intact_id, name}, destination, is_stopped));
     EventLoop& loop = bed.cluster.get_admin().get_transport().get_loop();
     const std::vector<Status> statuses = simulation.run_task(await_all(loop, std::move(tasks)), 1h);
     expect_true(statuses[1].code() == ErrorCode::kOk, "renaming {} failed", name);
-    expect_true(statuses[0].code() == (name == "old" ? ErrorCode::kUnavailable : ErrorCode::kOk),
+    expect_true(statuses[0].code() == (name == "new" ? ErrorCode::kOk : ErrorCode::kUnavailable),
                 "the repair has another result beside renames of the {} file", name);
     simulation.run_for(2min);
     bed.expect_content({{intact_id, "old"}});
