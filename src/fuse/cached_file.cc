@@ -138,6 +138,7 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
 void CachedFile::record_unconditional_reply(pid_t thread_id) {
   unconditional_reply_time_ = kernel_.loop.now();
   reply_size_ = size_;
+  extension_reply_.reset();
   record_lowering_reply();
   is_truncation_unconfirmed_ = true;
   does_reply_keep_size_ = size_before_truncation_.value_or(size_) == size_ && !is_raise_pending() &&
@@ -315,6 +316,7 @@ Task<bool> CachedFile::synchronize_once() {
 Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
                                                    std::uint64_t size) {
   ActivityGuard blocked_writeback = start_activity(Activity::Type::kTruncation, get_pages(0));
+  extension_reply_.reset();
   // After a failure, no reply sets the kernel's size.
   const absl::Cleanup resume_lowering = [&] {
     blocked_writeback.reset();

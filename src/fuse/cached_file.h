@@ -3,6 +3,7 @@
 // Invariants:
 // - A reply has newer attributes, and a change is acknowledged, only after the older pages are removed.
 // - Every reply has size_. It rises only after the padded last page is removed.
+// - The kernel has no page from size_ on when a caller raises its size above size_.
 // - A reply that changes the kernel's size makes its caller zero the last page. Only the replies to the
 // SizeLowerer and to a truncation may do that. Until their calls have returned, size_ does not rise, and no
 // page is filled beyond it (journal/size-lowering.md). If that cannot be confirmed, size_ rises, and
@@ -15,7 +16,7 @@
 // - No pass of a synchronization waits for a READ that is waiting. A READ, and a change that delays READs,
 // wait only for a pass, never for wait_until_applied (journal/page-cache-deadlocks.md). The definitions are
 // in cached_file.cc (attributes and size), cached_file_expiry.cc, cached_file_growth.cc, cached_file_io.cc
-// (content), cached_file_open.cc, cached_file_shutdown.cc and cached_file_sizes.cc.
+// (content), cached_file_open.cc, cached_file_padding.cc, cached_file_shutdown.cc and cached_file_sizes.cc.
 #pragma once
 
 #include <list>
@@ -49,6 +50,7 @@ struct ReplyHistory {
 // What the mount knew of the kernel's size when a WRITE arrived.
 struct WriteArrival {
   std::uint64_t sequence = 0;
+  std::uint64_t offset = 0;
   std::uint64_t end = 0;
   // The offset is a size that the kernel may have had, or continues such a write. Otherwise it is no append.
   bool may_append = false;
@@ -94,7 +96,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] bool has_validated_pages() const { return has_filled_; }
   // Call it as each WRITE of a system call arrives, and finish_write before its reply.
   WriteArrival record_write_request(std::uint64_t offset, std::uint64_t length);
-  Task<> finish_write(WriteArrival arrival, bool has_succeeded);
+  Task<> finish_write(WriteArrival arrival, pid_t thread_id, bool is_in_page_cache, bool has_succeeded);
   void record_short_write(std::uint64_t end);
   // False if the caller of a request that has just arrived cannot have read `size` under the inode's lock.
   [[nodiscard]] bool is_kernel_size(std::uint64_t size) const;
@@ -156,7 +158,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   Task<> save_modified_pages();
   // Returns the number of written bytes, which is short only if the set of the next chunk is full.
   Task<Result<std::size_t>> write_content(OpenFile& file, KernelWrite write);
-  Task<Status> allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
+  Task<Status> allocate_range(OpenFile& file, pid_t thread_id, std::uint64_t offset, std::uint64_t length,
                               AllocationMode mode);
   // Runs `truncation`. Meanwhile the kernel holds back the file's writeback.
   Task<Result<Attributes>> truncate_file(pid_t thread_id, Task<Result<Attributes>> truncation,
@@ -189,12 +191,21 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     MonotonicTime time;
   };
 
+  // A reply to a WRITE or FALLOCATE.
+  struct ExtensionReply {
+    pid_t thread_id = 0;
+    bool is_write = false;
+  };
+
   struct PendingFill {
     PageRange pages;
     Request* request;  // It is answered early if it is failed or abandoned, and then locks no page.
+    MonotonicTime arrival_time;
     std::optional<MonotonicTime> blocking_since = std::nullopt;  // When it was first seen beside a lowering.
-    // At its arrival. It is already outdated if a synchronization was running.
-    std::uint64_t attribute_version = 0;
+    std::uint64_t attribute_version = 0;                         // At its arrival.
+    // The extension_reply_count_ for which prepare_last_page has requested a lowering.
+    std::optional<std::uint64_t> checked_reply_count = std::nullopt;
+    std::optional<MonotonicTime> late_raise_deadline = std::nullopt;
     bool has_repeated_lowering = false;
     bool is_refused = false;
   };
@@ -302,14 +313,27 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   [[nodiscard]] std::uint64_t get_attribute_version() const {
     return requested_synchronization_count_ + attribute_change_count_;
   }
+  // It is already outdated while a synchronization is running.
+  [[nodiscard]] std::uint64_t get_applied_attribute_version() const {
+    return finished_synchronization_count_ + attribute_change_count_;
+  }
   // For a reply that gives the kernel size_ without a SizeLowerer.
   void record_lowering_reply() {
-    lowered_attribute_version_ =
-        std::min(lowered_attribute_version_, finished_synchronization_count_ + attribute_change_count_);
+    lowered_attribute_version_ = std::min(lowered_attribute_version_, get_applied_attribute_version());
   }
+  // Call it before the error reply, without suspending.
+  void record_refused_fill(PageRange pages);
   // Returns false if a lowering has failed, so that the kernel could return a short reply's padding as data.
   // The lowering is then repeated, or `pending` is refused.
   bool prepare_short_fill(PendingFill& pending);
+  // Waits for a limited time until the pending READs beyond size_ are answered.
+  Task<> wait_for_earlier_fills();
+  // Removes the pages that a raise to `end` would expose, except the caller's `locked_pages`. Send the
+  // reply without suspending again.
+  Task<> prepare_extension_reply(ExtensionReply reply, std::uint64_t end, PageRange locked_pages);
+  // For a READ that ends beyond size_. Returns false if a caller's raise could expose that part. `pending` is
+  // then repeated or refused.
+  bool prepare_last_page(PendingFill& pending);
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
   Task<Status> try_fill_pages(PendingFill& pending, OpenFile& file, bool needs_lease,
                               Duration& removal_timeout);
@@ -355,6 +379,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::optional<std::uint64_t> size_before_truncation_;  // Until the truncation's reply.
   std::uint64_t reply_size_ =
       0;  // The caller of the last WRITE, FALLOCATE or SETATTR sets it after the reply.
+  std::optional<ExtensionReply> extension_reply_;  // Until its caller returns, or another change arrives.
+  std::uint64_t extension_reply_count_ = 0;
   std::uint64_t write_request_count_ = 0;
   std::uint64_t lowering_request_count_ = 0;
   std::uint64_t truncation_count_ = 0;
@@ -392,6 +418,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   bool is_unreachable_ = false;                  // For the last lowering.
   std::uint64_t attribute_change_count_ = 0;     // By this mount's changes and short fills.
   std::uint64_t lowered_attribute_version_ = 0;  // No failed lowering affects the READs from this version on.
+  std::uint64_t refused_attribute_version_ = 0;
+  PageRanges refused_pages_;  // Their next READs have at least that version.
   std::optional<MonotonicTime> truncation_barrier_deadline_;
   bool allows_cached_writes_ = false;
 

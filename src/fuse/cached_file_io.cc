@@ -80,9 +80,9 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
   NodePages& node = kernel_file_.get_pages();
   const PageRange pages(offset, offset + length);
   has_filled_ = true;
-  const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request});
+  const auto fill = pending_fills_.insert(pending_fills_.end(), {pages, &request, kernel_.loop.now()});
   const absl::Cleanup finish = [&] { pending_fills_.erase(fill); };
-  fill->attribute_version = finished_synchronization_count_ + attribute_change_count_;
+  fill->attribute_version = get_applied_attribute_version();
   TaskScope stall_check;
   stall_check.spawn(fail_during_thread_stall(kernel_.loop, kernel_.caller, request));
   Duration removal_timeout = kFirstRemovalTimeout;
@@ -106,7 +106,10 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
     co_await wait_for_pass(/*may_block_removal=*/false);
     co_await finish_deferred_lowering();
     // The kernel repeats a failed read-ahead, and the reply to the new READ can lower its size.
-    if (fill->is_refused) co_return ErrorCode::kBusy;
+    if (fill->is_refused) {
+      if (!request.is_answered()) record_refused_fill(pages);
+      co_return ErrorCode::kBusy;
+    }
     while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
       co_await sleep_for(kernel_.loop, kPollInterval);
   }
@@ -148,9 +151,22 @@ Status CachedFile::check_lost_stores() {
                     inode_id_);
 }
 
+void CachedFile::record_refused_fill(PageRange pages) {
+  const std::uint64_t version = get_applied_attribute_version();
+  if (std::exchange(refused_attribute_version_, version) != version) refused_pages_.clear();
+  refused_pages_ += pages;
+}
+
 bool CachedFile::prepare_short_fill(PendingFill& pending) {
-  if (pending.attribute_version >= lowered_attribute_version_) return true;
-  if (is_unreachable_ && pending.attribute_version == get_attribute_version()) return true;
+  // The reply to a READ beyond size_ would lower the kernel's size only to its own offset. The kernel would
+  // then ignore the size in every concurrent reply.
+  if (!has_lowering_failed_ || pending.pages.lower() <= size_) {
+    if (pending.attribute_version >= lowered_attribute_version_) return true;
+    // A READ can be queued for any time, but the kernel creates it only after it has locked the pages.
+    if (is_unreachable_ && refused_attribute_version_ == get_attribute_version() &&
+        intersects(refused_pages_, pending.pages))
+      return true;
+  }
   pending.is_refused = is_unreachable_ || std::exchange(pending.has_repeated_lowering, true);
   if (!pending.is_refused) request_lowering();
   return false;
@@ -199,7 +215,7 @@ Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bo
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
   if (pages.upper() > size_) {
     if (is_kernel_size_greater_ || kernel_file_.has_size_expired() ||
-        may_be_unapplied(truncation_reply_, request.get_thread_id()))
+        may_be_unapplied(truncation_reply_, request.get_thread_id()) || !prepare_last_page(pending))
       co_return ErrorCode::kStaleDataEpoch;
   }
   // A lowering and writeback zero a page beyond the kernel's size. A store would then save those zeros.
@@ -471,9 +487,10 @@ Task<Result<std::size_t>> CachedFile::apply_write(OpenFile& file, KernelWrite wr
   co_return length;
 }
 
-Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, std::uint64_t length,
-                                        AllocationMode mode) {
+Task<Status> CachedFile::allocate_range(OpenFile& file, pid_t thread_id, std::uint64_t offset,
+                                        std::uint64_t length, AllocationMode mode) {
   confirm_truncation();
+  extension_reply_.reset();
   if (!mode.keeps_size && offset + length > size_) co_await wait_until_growth_is_safe();
   const PageRange pages = get_kernel_pages(offset, length);
   ActivityGuard change = start_activity(Activity::Type::kChange, pages);
@@ -500,6 +517,8 @@ Task<Status> CachedFile::allocate_range(OpenFile& file, std::uint64_t offset, st
   if (is_kernel_size_greater_ || raises_before_reply || !status) request_synchronization();
   if (raises_before_reply) co_await wait_for_pass(/*may_block_removal=*/false);
   co_await restore_size_for_appends();
+  if (!mode.keeps_size)
+    co_await prepare_extension_reply({thread_id, /*is_write=*/false}, offset + length, {});
   co_return status;
 }
 

@@ -111,6 +111,7 @@ void CachedFile::record_short_fill(std::uint64_t end) {
 WriteArrival CachedFile::record_write_request(std::uint64_t offset, std::uint64_t length) {
   WriteArrival arrival{
       .sequence = ++write_request_count_,
+      .offset = offset,
       .end = offset + length,
       .may_append = is_kernel_size(offset) || offset == continuation_offset_ || is_unknown_offset(offset),
       .precedes_expiry = kernel_file_.is_marker_queued()};
@@ -119,16 +120,25 @@ WriteArrival CachedFile::record_write_request(std::uint64_t offset, std::uint64_
   continuation_offset_ = arrival.may_append ? std::optional(arrival.end) : std::nullopt;
   // The caller held the lock after their replacement, so later callers have read a newer size.
   unconfirmed_sizes_.clear();
+  extension_reply_.reset();
   return arrival;
 }
 
-Task<> CachedFile::finish_write(WriteArrival arrival, bool has_succeeded) {
+Task<> CachedFile::finish_write(WriteArrival arrival, pid_t thread_id, bool is_in_page_cache,
+                                bool has_succeeded) {
   has_write_failed_ |= !has_succeeded;
   // The kernel will truncate to its own size, which lacks the earlier WRITEs of this call.
   if (const std::uint64_t size = size_; !has_succeeded && raised_size_ < size) {
     co_await kernel_file_.raise_size(size);
     if (size > size_) add_greater_size(size);
   }
+  // Each append of a loop can take its offset from the raise after the previous one, so no READ would
+  // succeed.
+  if (has_succeeded && arrival.end > size_ && !is_in_page_cache) co_await wait_for_earlier_fills();
+  const PageRange written_pages = get_kernel_pages(arrival.offset, arrival.end - arrival.offset);
+  const PageRange locked_pages = is_in_page_cache ? written_pages : PageRange();
+  co_await prepare_extension_reply({thread_id, /*is_write=*/true}, has_succeeded ? arrival.end : 0,
+                                   locked_pages);
   if (has_succeeded) record_extension_reply(arrival.end);
   if (arrival.sequence != write_request_count_) co_return;
   continuation_offset_.reset();

@@ -171,7 +171,7 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
       may_append ? handle->inode->appends.run_append(std::move(unordered), length) : std::move(unordered);
   const Result<std::size_t> written_length = map_missing_inode(co_await ordered);
   if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
-  co_await cache.finish_write(arrival, static_cast<bool>(written_length));
+  co_await cache.finish_write(arrival, thread_id, !is_direct_io(info), static_cast<bool>(written_length));
   SHOAL_CO_TRY(written_length);
   if (*written_length < length) cache.record_short_write(offset + *written_length);
   handle->slow_writes.record_write(thread_id, arrival.end, call_start_time, loop_.now());
@@ -187,8 +187,8 @@ Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_i
   SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(handle->node_id)));
   files_.update_permissions(permissions);
   SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
-  co_return map_missing_inode(
-      co_await handle->inode->cache->allocate_range(*handle->file, offset, length, allocation_mode));
+  co_return map_missing_inode(co_await handle->inode->cache->allocate_range(
+      *handle->file, request.get_thread_id(), offset, length, allocation_mode));
 }
 
 Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,

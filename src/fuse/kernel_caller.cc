@@ -48,9 +48,11 @@ int write_notification(int device, fuse_notify_code code, Body body, iovec conte
 }
 
 std::function<int()> make_invalidation(int device, std::uint64_t node_id,
-                                       std::vector<KernelCaller::ByteRange> ranges) {
-  return [device, node_id, ranges = std::move(ranges)] {
+                                       std::vector<KernelCaller::ByteRange> ranges,
+                                       std::stop_token stop_token = {}) {
+  return [device, node_id, ranges = std::move(ranges), stop_token = std::move(stop_token)] {
     for (const KernelCaller::ByteRange& range : ranges) {
+      if (stop_token.stop_requested()) break;
       const fuse_notify_inval_inode_out body{node_id, static_cast<off_t>(range.offset),
                                              static_cast<off_t>(range.length)};
       write_notification(device, FUSE_NOTIFY_INVAL_INODE, body);
@@ -199,9 +201,10 @@ void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
   write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
-Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges) {
-  Task<int> job = run_job(make_invalidation(device_.get(), node_id, std::move(ranges)), /*ends_thread=*/false,
-                          get_notification_dependency(node_id));
+Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges,
+                                      std::stop_token stop_token) {
+  Task<int> job = run_job(make_invalidation(device_.get(), node_id, std::move(ranges), std::move(stop_token)),
+                          /*ends_thread=*/false, get_notification_dependency(node_id));
   co_await job;
 }
 

@@ -12,6 +12,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -71,7 +72,9 @@ class KernelCaller {
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.
-  Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
+  // It starts no further range after a request of `stop_token`.
+  Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges,
+                          std::stop_token stop_token = {});
   // Returns false if the invalidation waits, as for a locked page. It then continues.
   Task<bool> try_invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges);
   // Raises the size that the kernel has for a file, and changes no page.

@@ -35,10 +35,11 @@ Task<> NodePages::remove_pages(PageRanges pages) {
   cached_pages_ -= pages;
   bool is_finished = removal->empty();
   Notifier finished(loop_);
+  std::stop_source stop_source;
   const auto invalidate_pages = [&]() -> Task<> {
     std::vector<KernelCaller::ByteRange> ranges;
     for (const PageRange& range : *removal) ranges.push_back({range.lower(), length(range)});
-    co_await kernel_.invalidate_pages(node_id_, std::move(ranges));
+    co_await kernel_.invalidate_pages(node_id_, std::move(ranges), stop_source.get_token());
     is_finished = true;
     finished.notify_all();
   };
@@ -49,6 +50,8 @@ Task<> NodePages::remove_pages(PageRanges pages) {
     if (std::exchange(attempted_pages, *removal) != *removal) attempts.spawn(invalidate_pages());
     co_await finished.wait_for(delay);
   }
+  // A blocked attempt would later make the kernel ignore the size in the reply to a short READ.
+  stop_source.request_stop();
 }
 
 }  // namespace shoal

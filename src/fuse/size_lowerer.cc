@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "fuse/thread_start.h"
+#include "fuse/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -24,6 +25,8 @@ constexpr Duration kGetattrTimeout = 2s;
 // Fewer discarded replies can be coincidences.
 constexpr int kMinDiscardedReplyCount = 10;
 constexpr Duration kSlowThreadTimeout = 30s;
+// An earlier check would often precede the observation of the lowered size.
+constexpr Duration kRestartDelay = 20ms;
 
 }  // namespace
 
@@ -116,13 +119,24 @@ Task<> SizeLowerer::run_lowering(std::uint64_t size, std::shared_ptr<Lowering> l
 Task<LoweringResult> SizeLowerer::lower_size(std::uint64_t size, std::function<bool()> is_cancelled) {
   const Semaphore::Permit permit = co_await permits_.acquire_permit();
   if (is_cancelled()) co_return LoweringResult::kNotApplied;
-  const auto lowering = std::make_shared<Lowering>();
-  lowerings_.push_back(lowering);
-  tasks_.spawn(run_lowering(size, lowering));
+  const auto start_lowering = [&] {
+    const auto started = std::make_shared<Lowering>();
+    lowerings_.push_back(started);
+    tasks_.spawn(run_lowering(size, started));
+    return started;
+  };
+  std::shared_ptr<Lowering> lowering = start_lowering();
   const MonotonicTime start_time = loop_.now();
+  MonotonicTime restart_time = start_time + kRestartDelay;
   while (lowering->is_awaited && !is_cancelled() && loop_.now() - start_time < lowering->get_timeout()) {
     co_await sleep_for(loop_, kPollInterval);
     lowering->check_observed_path(size);
+    if (loop_.now() < restart_time) continue;
+    restart_time = loop_.now() + kRestartDelay;
+    // A writer can raise the size again while the thread waits for a page whose READ waits for this call.
+    if (lowering->is_answered && is_uninterruptible(lowering->thread_id) &&
+        lowering->is_awaited.exchange(false))
+      lowering = start_lowering();
   }
   lowering->is_lookup_late =
       lowering->is_awaited.exchange(false) && lowering->thread_id < 0 && !is_cancelled();

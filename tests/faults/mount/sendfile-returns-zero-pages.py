@@ -1,60 +1,46 @@
-"""One mount appends to files and truncates them. Another appends to them and calls sendfile.
+"""One mount truncates files. Another appends to them and calls sendfile.
 
-No file ever contains a zero byte, so sendfile must not return a whole page of zeros.
-With --control the second mount only calls sendfile.
+No file ever contains a zero byte, so sendfile must not return one. It may fail with EBUSY.
+Only a file's single appender checks the bytes, because caches/sendfile-returns-padding covers the calls that overlap
+growth. The other readers fill the page cache. With --control there are no truncations.
 """
-# Properties: seconds=5 timeout=150
+# Properties: seconds=10 timeout=150
 import os
 import random
-import re
-import time
-from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, LocalCluster, run_test, write_file
+from harness import IS_CONTROL, LocalCluster, log, require, run_test, write_file
+from harness.races import repeat_calls, try_send_file
 
 FILE_COUNT = 6
-MIN_SIZE = 10_000
-
-
-def append_content(descriptor, length=700):
-    os.pwritev(descriptor, [b"x" * length], 0, os.RWF_APPEND)
-
-
-def resize_file(descriptor):
-    if random.random() < 0.4:
-        os.ftruncate(descriptor, MIN_SIZE)
-    else:
-        append_content(descriptor, random.randrange(1, 9000))
+# A multiple of the page size, because a truncation may zero the rest of a page that a running sendfile refers to.
+MIN_SIZE = 2 * os.sysconf("SC_PAGESIZE")
 
 
 def check_sendfile():
     cluster = LocalCluster(3)
     local, remote = cluster.mount_volume(), cluster.mount_volume()
-    deadline, violations = time.monotonic() + 15, []
+    violations, has_succeeded = [], []
 
-    def repeat_call(function, *arguments):
-        while time.monotonic() < deadline and not violations:
-            function(*arguments)
-            time.sleep(random.random() * 0.01)
+    def append_and_check(appender, reader):
+        os.write(appender, b"x" * random.randrange(1, 9000))
+        content = try_send_file(reader)
+        has_succeeded.append(content is not None)
+        if content and 0 in content:
+            violations.append(f"zero_count={content.count(0)} from offset={content.index(0)} of length={len(content)}")
 
-    def send_file(descriptor, copy):
-        os.lseek(copy, 0, os.SEEK_SET)
-        content = os.pread(copy, os.sendfile(copy, descriptor, 0, 60_000), 0)
-        if zeros := re.search(b"\0{4096,}", content):
-            violations.append(f"range {zeros.span()} of {len(content)} bytes")
-
-    tasks = []
+    calls = []
     for index in range(FILE_COUNT):
         path = f"{local}/{index}"
         write_file(f"{remote}/{index}", b"x" * MIN_SIZE)
-        tasks += [(send_file, os.open(path, os.O_RDONLY), os.memfd_create("copy")) for _ in range(2)]
-        tasks.append((resize_file, os.open(f"{remote}/{index}", os.O_WRONLY)))
+        calls.append((append_and_check, os.open(path, os.O_WRONLY | os.O_APPEND), os.open(path, os.O_RDONLY)))
+        calls += [(try_send_file, os.open(path, os.O_RDONLY)) for _ in range(2)]
         if not IS_CONTROL:
-            tasks.append((append_content, os.open(path, os.O_WRONLY)))
-    with ThreadPoolExecutor(len(tasks)) as pool:
-        for call in [pool.submit(repeat_call, *task) for task in tasks]:
-            call.result()
-    return violations and f"sendfile returned whole pages of zeros: {violations}"
+            calls.append((os.ftruncate, os.open(f"{remote}/{index}", os.O_WRONLY), MIN_SIZE))
+    repeat_calls(calls, 8, violations)
+    counts = f"success_count={has_succeeded.count(True)}, failure_count={has_succeeded.count(False)}"
+    log(counts)
+    require(has_succeeded.count(True) > has_succeeded.count(False), f"most sendfile calls failed: {counts}")
+    return violations and f"sendfile returned zeros that the file never had: {violations}"
 
 
 run_test(check_sendfile)

@@ -1,7 +1,8 @@
 // Usage: send_beside_resizes WRITTEN_PATH READ_PATH SECONDS
 // Appends nonzero bytes to a file and truncates it, while threads read it with sendfile.
-// Prints the number of calls that returned a zero.
+// Prints the number of calls that returned a zero. A sendfile call may fail with EBUSY.
 #include <err.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -26,6 +27,7 @@ static void* run_reads(void* path) {
     char content[kReadLength];
     off_t offset = 0;
     ssize_t length = sendfile(pipe_ends[1], file, &offset, kReadLength);
+    if (length < 0 && errno == EBUSY) length = 0;
     if (length > 0) length = read(pipe_ends[0], content, kReadLength);
     if (length < 0) err(1, "reading %s", (const char*)path);
     if (memchr(content, 0, length) != NULL) ++padded_read_count;
