@@ -6,9 +6,10 @@ The index held 63 MiB of live data and 41 MiB of overwritten records. It counts 
 
 | Cause | Fix | Test |
 |---|---|---|
-| For 30 s after a compaction had filled the disk, one started only if its input fitted: 104 MiB, with 96 MiB allowed. The script passed if that limit happened to be off | The limit ends once the live data fits, at most once in 30 s | `CompactionControlTest.RepeatsAFailedCompactionOnceTheLiveDataFits` |
+| For 30 s after a compaction had filled the disk, one started only if its input fitted: 104 MiB, with 96 MiB allowed. The script passed if that limit happened to be off | The limit ends once the live data fits, at most once in 30 s | `CompactionSpaceTest.RepeatsAFailedCompactionOnceTheLiveDataFits` |
 | The leader refused writes 3 s after a removal, even while such a compaction ran | Members report `compactable_bytes`, and writes that they cover wait | That script |
 | It also did so if a member had yet to apply the removal. Found by reading | Writes wait until each live voter's report includes the last removal | `storage/lagging-member-gives-enospc` |
+| The merge of the newest tables counted the emergency ballast as free space, which it cannot use. It then filled the disk each second | It counts the ballast only while writes are delayed | `CompactionSpaceTest.MergesOnlyTheTablesThatFitWithoutTheBallast` |
 
 **Cost.** Heartbeat replies have one more field. A write to a full set with a member that lags can get its `ENOSPC` after 40 s instead of 3 s.
 

@@ -30,13 +30,15 @@ void add_step_copy(SetState& state, const pb::Step& step, RecordCopies& copies) 
   copies.drops_last_link |= !is_rename && inode->attributes().link_count() == 1;
 }
 
-std::size_t estimate_copied_bytes(SetState& state, const pb::SetAttributes& change) {
-  const Result<pb::Inode> inode = get_inode(state, change.inode_id());
+// For a change that frees up to `removed_size` bytes, and keeps `kept_size`.
+std::int64_t estimate_copied_bytes(SetState& state, InodeId inode_id, std::uint64_t removed_size,
+                                   std::uint64_t kept_size = 0) {
+  const Result<pb::Inode> inode = get_inode(state, inode_id);
   if (!inode) return 0;
   const std::size_t record_size = inode->ByteSizeLong();
   const std::uint64_t stored_size = get_stored_size(inode->attributes());
-  const std::uint64_t freed_size = change.has_size() ? stored_size - std::min(stored_size, change.size()) : 0;
-  return freed_size >= record_size ? 0 : record_size;
+  const std::uint64_t freed_size = std::min(removed_size, stored_size - std::min(stored_size, kept_size));
+  return freed_size >= record_size ? 0 : static_cast<std::int64_t>(record_size);
 }
 
 std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribute& removal) {
@@ -52,8 +54,19 @@ std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribut
 }  // namespace
 
 RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request) {
-  if (request.has_set_attributes())
-    return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_attributes()))};
+  if (const pb::SetAttributes& change = request.set_attributes(); request.has_set_attributes())
+    return {
+        estimate_copied_bytes(state, change.inode_id(), change.has_size() ? UINT64_MAX : 0, change.size())};
+  // Only the first request of a hole counts, since one that has begun must be able to end.
+  if (const pb::WriteInode& write = request.write_inode();
+      request.has_write_inode() && !write.has_data_epoch())
+    return {estimate_copied_bytes(state, write.inode_id(), write.hole_length())};
+  if (const pb::ReserveChunks& hole = request.reserve_chunks();
+      hole.purpose() == pb::ReserveChunks::PURPOSE_HOLE && !hole.has_previous_epoch()) {
+    // It may cover little of its first and its last chunk.
+    const std::uint64_t chunk_count = std::max(hole.end_index() - hole.begin_index(), 2U) - 2;
+    return {estimate_copied_bytes(state, hole.inode_id(), chunk_count * kChunkSize)};
+  }
   if (request.has_set_extended_attribute() && !request.set_extended_attribute().has_value())
     return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_extended_attribute()))};
   RecordCopies copies;

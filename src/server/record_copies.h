@@ -12,8 +12,8 @@ struct RecordCopies {
   bool drops_last_link = false;
 };
 
-// Counts the inodes that `request` unlinks, renames, or changes the attributes of. Omits a truncation that
-// frees more than it copies, and a record that cannot be read.
+// Counts the inodes that `request` unlinks, renames, punches a hole in, or changes the attributes of. Omits a
+// truncation or a hole that frees more than it copies, and a record that cannot be read.
 RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request);
 
 }  // namespace shoal

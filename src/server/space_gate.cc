@@ -62,7 +62,7 @@ bool may_enlarge_index(const pb::SetRequest& request) {
       return lengthens_names(request);
     // A hole frees space, and a write that has begun must be able to end.
     case pb::SetRequest::kWriteInode:
-      return request.write_inode().hole_length() == 0 && !request.write_inode().has_data_epoch();
+      return request.write_inode().end() != 0 && !request.write_inode().has_data_epoch();
     case pb::SetRequest::kReserveChunks:
       return request.reserve_chunks().purpose() != pb::ReserveChunks::PURPOSE_HOLE &&
              !request.reserve_chunks().has_previous_epoch();

@@ -19,10 +19,6 @@ constexpr std::size_t kStepBytes = 16 * kKiB;
 // That program would also take a release that follows at once.
 constexpr Duration kReleaseRetryDelay = 25ms;
 
-fs::path get_ballast_path(const fs::path& database_directory) {
-  return database_directory.parent_path() / kEmergencyBallastPath;
-}
-
 // Like write_with_emergency_space, for the database file at `path`.
 rocksdb::IOStatus write_database_file(const fs::path& path, absl::FunctionRef<rocksdb::IOStatus()> write) {
   for (Duration delay{};; delay = kReleaseRetryDelay) {
@@ -102,6 +98,10 @@ class BallastFileSystem final : public rocksdb::FileSystemWrapper {
 };
 
 }  // namespace
+
+fs::path get_ballast_path(const fs::path& database_directory) {
+  return database_directory.parent_path() / kEmergencyBallastPath;
+}
 
 std::shared_ptr<rocksdb::FileSystem> create_ballast_file_system() {
   return std::make_shared<BallastFileSystem>();

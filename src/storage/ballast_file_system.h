@@ -3,11 +3,13 @@
 
 #include <rocksdb/file_system.h>
 
+#include <filesystem>
 #include <memory>
 
 namespace shoal::storage {
 
-// The ballast for a database is in the parent of the database's directory.
+std::filesystem::path get_ballast_path(const std::filesystem::path& database_directory);
+
 std::shared_ptr<rocksdb::FileSystem> create_ballast_file_system();
 
 }  // namespace shoal::storage

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/units.h"
+#include "storage/ballast_file_system.h"
 
 namespace shoal::storage {
 namespace {
@@ -43,6 +44,16 @@ int count_level0_tables(rocksdb::DB& database) {
 std::uint64_t measure_compaction_space(rocksdb::DB& database) {
   std::uint64_t free_bytes = 0;
   return database.GetEnv()->GetFreeSpace(database.GetName(), &free_bytes).ok() ? free_bytes / 8 * 7 : 0;
+}
+
+// The free space includes the emergency ballast, which a compaction gets only while it delays writes.
+std::uint64_t measure_output_space(rocksdb::DB& database) {
+  const std::uint64_t byte_count = measure_compaction_space(database);
+  std::uint64_t ballast_bytes = 0;
+  if (get_property(database, Properties::kActualDelayedWriteRate) != 0 ||
+      !database.GetEnv()->GetFileSize(get_ballast_path(database.GetName()), &ballast_bytes).ok())
+    return byte_count;
+  return byte_count - std::min(byte_count, ballast_bytes / 8 * 7);
 }
 
 }  // namespace
@@ -107,7 +118,7 @@ bool CompactionControl::is_full_compaction_due(rocksdb::DB& database) {
 }
 
 rocksdb::Status CompactionControl::merge_newest_tables(rocksdb::DB& database) {
-  const std::uint64_t max_input_bytes = measure_compaction_space(database);
+  const std::uint64_t max_input_bytes = measure_output_space(database);
   rocksdb::ColumnFamilyMetaData metadata;
   database.GetColumnFamilyMetaData(&metadata);
   std::uint64_t input_bytes = 0;
@@ -143,14 +154,13 @@ void CompactionControl::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
 }
 
 void CompactionControl::update_input_limit(rocksdb::DB& database, Clock::time_point now) {
-  const std::uint64_t max_bytes = measure_compaction_space(database);
   // No output exceeds the live data. Its estimate can be too low, so such attempts are limited too.
   if (now >= next_early_expiry_time_ &&
-      get_property(database, Properties::kEstimateLiveDataSize) < max_bytes) {
+      get_property(database, Properties::kEstimateLiveDataSize) < measure_output_space(database)) {
     next_early_expiry_time_ = now + kInputLimitLifetime;
     limit_expiry_time_ = now;
   }
-  if (now < *limit_expiry_time_) return limit_compaction_input(max_bytes);
+  if (now < *limit_expiry_time_) return limit_compaction_input(measure_compaction_space(database));
   limit_expiry_time_.reset();
   file_manager_->SetCompactionBufferSize(0);
 }

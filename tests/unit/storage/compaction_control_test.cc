@@ -2,10 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
 
 #include "common/units.h"
+#include "storage/ballast_file_system.h"
 #include "storage/rocksdb_index.h"
 #include "support/temporary_directory.h"
 
@@ -53,35 +55,59 @@ class FixedFreeSpaceEnv final : public rocksdb::EnvWrapper {
   std::atomic<std::uint64_t> free_bytes = 0;
 };
 
-TEST(CompactionControlTest, RepeatsAFailedCompactionOnceTheLiveDataFits) {
-  const TemporaryDirectory directory;
-  FixedFreeSpaceEnv env;
-  rocksdb::Options options;
-  options.env = &env;
-  options.create_if_missing = true;
-  options.disable_auto_compactions = true;
-  options.compression = rocksdb::kNoCompression;
-  const auto control = CompactionControl::add_to_options(options, kGiB);
-  rocksdb::DB* opened_database = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened_database).ok());
-  const std::unique_ptr<rocksdb::DB> database(opened_database);
-  for (int table_index = 0; table_index < 3; ++table_index) {
-    for (const char* key : {"first", "last"})
-      ASSERT_TRUE(database->Put({}, key, std::string(kMiB / 2, 'v')).ok());
-    ASSERT_TRUE(database->Flush({}).ok());
+// A database with three tables of 1 MiB that hold the same keys.
+class CompactionSpaceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    options_.env = &env_;
+    options_.create_if_missing = true;
+    options_.disable_auto_compactions = true;
+    options_.compression = rocksdb::kNoCompression;
+    control_ = CompactionControl::add_to_options(options_, kGiB);
+    rocksdb::DB* database = nullptr;
+    ASSERT_TRUE(
+        rocksdb::DB::Open(options_, std::filesystem::path(directory_.get_path()) / "index", &database).ok());
+    database_.reset(database);
+    for (int table_index = 0; table_index < 3; ++table_index) {
+      for (const char* key : {"first", "last"})
+        ASSERT_TRUE(database_->Put({}, key, std::string(kMiB / 2, 'v')).ok());
+      ASSERT_TRUE(database_->Flush({}).ok());
+    }
   }
-  std::vector<rocksdb::LiveFileMetaData> tables;
-  database->GetLiveFilesMetaData(&tables);
-  const auto compact_tables = [&](std::uint64_t free_bytes) {
-    env.free_bytes = free_bytes;
-    control->check_for_failures(*database);
-    return database->CompactFiles({}, {tables.at(0).name, tables.at(1).name, tables.at(2).name}, 1);
-  };
 
+  std::vector<std::string> list_tables() {
+    std::vector<rocksdb::LiveFileMetaData> tables;
+    database_->GetLiveFilesMetaData(&tables);
+    std::vector<std::string> names;
+    std::ranges::transform(tables, std::back_inserter(names), &rocksdb::LiveFileMetaData::name);
+    return names;
+  }
+
+  TemporaryDirectory directory_;
+  FixedFreeSpaceEnv env_;
+  rocksdb::Options options_;
+  std::shared_ptr<CompactionControl> control_;
+  std::unique_ptr<rocksdb::DB> database_;
+};
+
+TEST_F(CompactionSpaceTest, RepeatsAFailedCompactionOnceTheLiveDataFits) {
+  const auto compact_tables = [&](std::uint64_t free_bytes) {
+    env_.free_bytes = free_bytes;
+    control_->check_for_failures(*database_);
+    return database_->CompactFiles({}, list_tables(), 1);
+  };
   rocksdb::Status error = rocksdb::Status::NoSpace();
-  control->OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
+  control_->OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
   EXPECT_TRUE(compact_tables(kMiB).IsCompactionTooLarge());
   EXPECT_TRUE(compact_tables(2 * kMiB).ok());
+}
+
+TEST_F(CompactionSpaceTest, MergesOnlyTheTablesThatFitWithoutTheBallast) {
+  ASSERT_TRUE(
+      rocksdb::WriteStringToFile(&env_, std::string(kMiB, 'b'), get_ballast_path(database_->GetName())).ok());
+  env_.free_bytes = 4 * kMiB;
+  ASSERT_TRUE(CompactionControl::merge_newest_tables(*database_).ok());
+  EXPECT_EQ(list_tables().size(), 2U);
 }
 
 }  // namespace

@@ -1,0 +1,62 @@
+"""A full set must accept renames to longer names, or with --unlink, the removal of one of a file's two links.
+
+With --unlink, another program also takes the space for the compaction of the index.
+With --control, the set is not filled.
+"""
+# Properties: seconds=25 needs=loop variant=unlink
+import errno
+import os
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import IS_CONTROL, MIB, Cluster, get_call_result, require, run_test
+from harness.full_set import fill_set
+
+VALUE_SIZE = 50_000
+
+
+def check_renames(cluster, client):
+    paths, pool = [f"/f{index}" for index in range(10_000)], ThreadPoolExecutor(32)
+    require(not any(pool.map(client.publish_file, paths)), "a create failed")
+    require(client.publish_file("/sparse") == client.truncate("/sparse", 3 * MIB) == 0, "the sparse file is missing")
+    if not IS_CONTROL:
+        fill_set(client)
+    results = set(pool.map(lambda path: client.rename(path, path.ljust(250, "x"), 0), paths))
+    if result := client.library.punch_hole(client.open_file("/sparse", os.O_WRONLY), MIB, 4096):
+        return f"shoal_punch_hole returned {result}"
+    if errors := sorted(errno.errorcode[-result] for result in results if result):
+        return f"shoal_rename failed with {errors}"
+
+
+def take_free_space(cluster):
+    """Leaves under 1 MiB on each disk for 5 s."""
+    for _ in range(50):
+        for name, disk in cluster.disks.items():
+            with open(disk + "/other", "ab") as file:
+                while cluster.get_free_mib(name) > 0:
+                    get_call_result(os.posix_fallocate, file.fileno(), file.seek(0, os.SEEK_END), MIB // 8)
+        time.sleep(0.1)
+
+
+def check_unlink(cluster, client):
+    for path in (f"/f{index}" for index in range(160)):
+        result = client.publish_file(path) or client.setxattr(path, "user.a", os.urandom(VALUE_SIZE), VALUE_SIZE, 0)
+        require(result == 0, f"the creation of {path} returned {result}")
+    require(client.link("/f0", "/second") == 0, "shoal_link failed")
+    if not IS_CONTROL:
+        fill_set(client)
+        take_free_space(cluster)
+    if result := client.unlink("/second"):
+        return f"shoal_unlink failed with {errno.errorcode[-result]}"
+
+
+def check_promise():
+    cluster = Cluster("90s", capacity=None)
+    for name in ("s1", "s2", "s3"):
+        cluster.create_disk(name, 64)
+    cluster.create_volume(3)
+    return (check_unlink if "--unlink" in sys.argv else check_renames)(cluster, cluster.connect_client())
+
+
+run_test(check_promise)
