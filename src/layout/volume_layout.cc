@@ -1,6 +1,7 @@
 #include "layout/volume_layout.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace shoal {
 
@@ -33,11 +34,30 @@ bool VolumeLayout::has_recorded(const pb::Move& move) const {
 void VolumeLayout::merge(const pb::LayoutDelta& delta) {
   if (is_other_volume(delta.volume_id())) return;
   if (volume_id_ == 0) volume_id_ = delta.volume_id();
-  for (const pb::SlotAssignment& assignment : delta.assignments()) slot_map_.merge(assignment);
+  if (delta.revival_count() > revival_count_) {
+    const SlotMap previous_slot_map = std::exchange(slot_map_, recorded_slot_map_);
+    // The deltas of an earlier release omit the record that a redirect supersedes.
+    previous_slot_map.visit(
+        recorded_slot_map_.group_by_owner(kAllSlots)[kNoSet],
+        [this](Interval slots, const SlotOwner& owner) { slot_map_.merge(SlotSet(slots), owner); });
+  }
+  for (const pb::SlotAssignment& assignment : delta.assignments()) {
+    const bool is_redirect = assignment.version() == 0;
+    if (!is_redirect) recorded_slot_map_.merge(assignment);
+    if (!is_redirect || delta.revival_count() >= revival_count_) slot_map_.merge(assignment);
+  }
   for (const pb::ReplicaSet& replica_set : delta.replica_sets()) merge_set(replica_set);
   revival_count_ = std::max(revival_count_, delta.revival_count());
   repaired_revival_count_ = std::max(repaired_revival_count_, delta.repaired_revival_count());
   if (delta.base_version() <= version_) version_ = std::max(version_, delta.version());
+}
+
+void VolumeLayout::merge_refusal(const pb::LayoutDelta& delta, const SlotSet& requested_slots) {
+  if (is_other_volume(delta.volume_id())) return;
+  for (const pb::SlotAssignment& assignment : delta.assignments()) {
+    if (!requested_slots.intersect(SlotSet(Interval{assignment.begin(), assignment.end()})).empty())
+      slot_map_.merge(assignment);
+  }
 }
 
 void VolumeLayout::merge_set(const pb::ReplicaSet& replica_set) {
@@ -52,9 +72,12 @@ pb::LayoutDelta VolumeLayout::get_delta(std::uint64_t base_version) const {
   delta.set_version(version_);
   delta.set_revival_count(revival_count_);
   delta.set_repaired_revival_count(repaired_revival_count_);
+  recorded_slot_map_.visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
+    if (owner.version > base_version) *delta.add_assignments() = make_assignment(slots, owner);
+  });
   slot_map_.visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
-    const bool is_redirect = owner.version == 0 && owner.set_id != kNoSet;
-    if (is_redirect || owner.version > base_version) *delta.add_assignments() = make_assignment(slots, owner);
+    if (owner.version == 0 && owner.set_id != kNoSet)
+      *delta.add_assignments() = make_assignment(slots, owner);
   });
   for (const auto& [set_id, replica_set] : sets_) {
     if (replica_set.version() > base_version) *delta.add_replica_sets() = replica_set;

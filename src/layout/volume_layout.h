@@ -1,5 +1,7 @@
 // One process's view of the volume layout.
 // Invariant: it holds every record up to get_version(), and possibly newer ones from redirects.
+// A revival can undo the handoff that a redirect reports, so a redirect lasts only until the next revival.
+// The source of a handoff that still holds repeats it.
 #pragma once
 
 #include <cstdint>
@@ -45,6 +47,9 @@ class VolumeLayout {
   // Keeps the newer of each record. The version advances only if `delta` leaves no gap. Ignores another
   // volume's.
   void merge(const pb::LayoutDelta& delta);
+  // Keeps the redirects of `requested_slots` from a set that has refused them, even if that set has not yet
+  // learned of a revival, in which case merge ignores them.
+  void merge_refusal(const pb::LayoutDelta& delta, const SlotSet& requested_slots);
   void merge_set(const pb::ReplicaSet& replica_set);
 
   // Returns what a view at `base_version` needs to reach get_version().
@@ -57,6 +62,7 @@ class VolumeLayout {
   std::uint64_t repaired_revival_count_ = 0;
   double available_fraction_ = 0;
   SlotMap slot_map_;
+  SlotMap recorded_slot_map_;  // Without redirects.
   std::map<SetId, pb::ReplicaSet> sets_;
 };
 

@@ -57,6 +57,20 @@ Status scan_replaced_entries(SetState& state, const pb::InstallEntries& request,
       });
 }
 
+Status remove_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
+  std::vector<std::string> keys;
+  SHOAL_TRY(scan_replaced_entries(state, request, slots, [&](std::string_view key) {
+    keys.emplace_back(key);
+    return true;
+  }));
+  for (const std::string& key : keys) {
+    SHOAL_ASSIGN(const auto entry, get_record_or_default<pb::Entry>(state.store, key));
+    state.record_link_change(entry.inode_id());
+    state.store.remove(key);
+  }
+  return {};
+}
+
 // Returns 0 if this set has no attachment, not even an expired one.
 Result<Timestamp> get_attach_time(SetState& state, InodeId directory_id) {
   return get_integer_record(state.store, make_key(Table::kAttachment, directory_id));
@@ -99,7 +113,11 @@ Result<SlotSet> find_restorable_slots(SetState& state, const pb::Attachment& att
   SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, attachment.directory_id()));
   SHOAL_ASSIGN(SlotSet slots, find_outdated_imports(state, attachment, attached_at));
   SHOAL_ASSIGN(const bool is_valid, is_current(state, attachment, /*is_restoration=*/true));
-  if (attached_at == 0 && is_valid) {
+  // An attachment is later than the widening that it refers to, and one after the revival follows the
+  // restoration. Any other is that of an earlier widening, which a revival of the home has undone.
+  const bool may_have_changed =
+      attached_at > std::min(attachment.requested_at(), state.get_counters().revived_at());
+  if (!may_have_changed && is_valid) {
     const SlotSet imported_slots(state.get_identity().slots_imported_after_revival());
     slots.add(state.get_owned_slots().intersect(get_complement(imported_slots)));
   }
@@ -125,8 +143,9 @@ void put_wide_entries(SetState& state, const pb::InstallEntries& request, const 
 Result<bool> is_attached(SetState& state, InodeId directory_id) {
   SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
   // After a revival, the home may no longer have the directory, or have it as a narrow one.
-  return attached_at > state.get_identity().last_acquired_at() &&
-         attached_at >= state.get_counters().revival_count_changed_at();
+  const pb::SetCounters& counters = state.get_counters();
+  return attached_at > std::max(state.get_identity().last_acquired_at(), counters.revived_at()) &&
+         attached_at >= counters.revival_count_changed_at();
 }
 
 Result<bool> has_restorable_slots(SetState& state, const pb::Attachment& attachment) {
@@ -232,7 +251,10 @@ Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::Install
 Status install_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots) {
   if (request.is_restoration()) {
     SHOAL_ASSIGN(const SlotSet restorable_slots, find_restorable_slots(state, request.attachment()));
-    put_wide_entries(state, request, restorable_slots);
+    // A slot that was imported after the fetch is restorable, but `request` lacks its entries.
+    const SlotSet restored_slots = restorable_slots.intersect(slots);
+    if (request.replaces_earlier_copy()) SHOAL_TRY(remove_replaced_entries(state, request, restored_slots));
+    put_wide_entries(state, request, restored_slots);
     return {};
   }
   const InodeId directory_id = request.attachment().directory_id();
@@ -246,12 +268,7 @@ Status install_entries(SetState& state, const pb::InstallEntries& request, const
     if (attached_at != 0) state.store.remove(make_key(Table::kAttachment, directory_id));
   }
   if (request.replaces_earlier_copy()) {
-    std::vector<std::string> keys;
-    SHOAL_TRY(scan_replaced_entries(state, request, slots, [&](std::string_view key) {
-      keys.emplace_back(key);
-      return true;
-    }));
-    for (const std::string& key : keys) state.store.remove(key);
+    SHOAL_TRY(remove_replaced_entries(state, request, slots));
     fence_pending_fetches(state, directory_id);
   }
   put_wide_entries(state, request, kAllSlots);

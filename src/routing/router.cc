@@ -38,6 +38,11 @@ bool is_mutation(const pb::SetRequest& request) {
   return request.has_retry_id() || request.has_deadline() || request.has_write_chunk();
 }
 
+SlotSet get_addressed_slots(const pb::SetRequest& request) {
+  if (request.has_slots()) return SlotSet(request.slots());
+  return request.has_slot() ? SlotSet(Interval{request.slot(), request.slot() + 1}) : SlotSet();
+}
+
 // Such a refusal is no sign of overload.
 bool has_other_leaders_deadline(const pb::SetRequest& request, const pb::SetResponse& response) {
   return request.has_deadline() && response.has_leader_time() &&
@@ -182,6 +187,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
         co_return reply;
       case ErrorCode::kStaleLayout:
         ++statistics_.stale_layout_count;
+        layout_.merge_refusal(reply.response.layout_delta(), get_addressed_slots(request));
         break;
       case ErrorCode::kUnavailable:
         if (has_other_leaders_deadline(request, reply.response)) continue;

@@ -5,8 +5,8 @@
 
 namespace shoal {
 
-// Copies the entries that the directory had when it became wide. Has no effect if this set was never revived,
-// if it may have changed its entries since, or if the home no longer keeps them.
+// Replaces this set's entries with those that the directory had when it became wide. Has no effect if this
+// set was never revived, if it may have changed its entries since, or if the home no longer keeps them.
 Task<Status> restore_entries(LeaderContext& context, InodeId directory_id);
 // Calls restore_entries for each directory whose home keeps such entries. Needs the owner of every slot.
 Task<Status> restore_all_entries(LeaderContext& context);

@@ -179,6 +179,8 @@ Task<Status> MutationProposer::prepare_command(pb::SetCommand& command, RecordQu
     if (!attachment)
       co_return is_final_refusal(attachment.code()) ? attachment.code() : ErrorCode::kUnavailable;
     *command.add_attachments() = *std::move(attachment);
+    // Orders the attachment after the directory's widening, which find_restorable_slots relies on.
+    command.mutable_request()->set_clock(std::max(request.clock(), context_.router.get_clock()));
   }
   co_return {};
 }

@@ -1,6 +1,7 @@
 // Revivals from a member that has missed changes which other sets have seen.
 #include "admin/fsck.h"
 #include "admin/fsck/name_repair.h"
+#include "layout/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -203,6 +204,49 @@ void run_revival_of_widened_share(Simulation& simulation) {
   bed.expect_content(locations);
 }
 
+// The survivor of set 2 has the copy of an aborted attempt, in more than one page. It misses renames and
+// removals in the narrow directory, and the attempt that finishes.
+void run_revival_with_aborted_copy(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  const InodeId directory_id = bed.test_bed.create_directory_on_set(1).second;
+  PacketGate pulls(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kPullEntries) && packet.request.set_id() == 3;
+  });
+  std::vector<Location> locations;
+  while (locations.size() < kEntryPageSize + 200) {
+    locations.push_back(bed.test_bed.find_name_on_set(directory_id, 2));
+    expect_value(bed.run_task(bed.client->create(locations.back(), {})), "creating a file");
+  }
+  simulation.run_for(30s);  // Another attempt copies all names to set 2.
+  bed.stop_survivor(2);
+  std::set<std::string> expected_names;
+  for (std::size_t index = 0; index < locations.size(); ++index) {
+    Location location = locations[index];
+    if (index % 40 == 0) {
+      bed.expect_success(bed.client->unlink(location), "removing a file");
+      continue;
+    }
+    if (index % 40 == 1) {
+      location = bed.test_bed.find_name_on_set(directory_id, 2);
+      bed.rename_entry(locations[index], location);
+    }
+    expected_names.insert(location.name);
+  }
+  pulls.open();
+  simulation.run_for(30s);
+  bed.revive_set();
+
+  std::set<std::string> names;
+  const std::unique_ptr<DirectoryStream> stream = bed.client->open_directory(directory_id);
+  while (true) {
+    const auto entries = expect_value(bed.run_task(stream->read_page()), "listing the directory");
+    if (entries.empty()) break;
+    for (const DirectoryEntry& entry : entries) names.insert(entry.name);
+  }
+  expect_true(names == expected_names, "the listing differs: name_count={} expected={}", names.size(),
+              expected_names.size());
+}
+
 void run_revival_after_widening_and_move(Simulation& simulation) {
   RevivalTestBed bed(simulation, 3);
   const InodeId directory_id = bed.test_bed.create_directory_on_set(1).second;
@@ -259,6 +303,40 @@ void run_repeated_import_of_wide_entries(Simulation& simulation) {
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
   for (const Location& location : removed_locations) bed.create_file(location);
+}
+
+// The survivors of set 3 and set 2 miss a handoff between them, whose redirect stays in the layout of set 1.
+// Set 3 fetches that layout while it searches for a leader of set 2.
+void run_revival_with_redirect_of_lost_handoff(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  const std::string content(kChunkSize, 'o');
+  const std::vector<Location> locations = bed.create_spread_files(content);
+  const InodeId directory_id = bed.create_directory_on_set({kRootInodeId, "wide"}, 1);
+  const std::vector<Location> old_locations = bed.create_files(directory_id, "old", kWideningThreshold - 2);
+  bed.update_rebalance(false, 16 * kKiB);
+  bed.expect_success(bed.cluster.drain_set(3), "draining a set");
+  while (std::ranges::count(bed.cluster.fetch_status().moves(), 2, &pb::MoveProgress::destination_set_id) ==
+         0)
+    simulation.run_for(10ms);
+  bed.update_rebalance(true, 16 * kKiB);
+  const NodeList destination_nodes = bed.cluster.list_members(2);
+  bed.stop_survivor(2);
+  bed.stop_survivor(3);
+  bed.update_rebalance(false);
+  bed.wait_for_warning("a member of set 2 lacks committed changes");
+  // The widening calls the owner of every slot, so set 1 receives the redirect.
+  bed.create_files(directory_id, "lost", kWideningThreshold);
+
+  bed.update_rebalance(true);
+  bed.revive_set(destination_nodes, 3);
+  simulation.run_for(2min);
+  bed.revive_set();
+  bed.expect_content(locations, content);
+  bed.expect_content(old_locations);
+  bed.update_rebalance(false);
+  bed.cluster.wait_until_healthy();
+  bed.expect_content(locations, content);
+  bed.expect_content(old_locations);
 }
 
 // Returns once the survivor of `set_id` has logged the start of a move from set 1 to set 2, and has stopped.
@@ -682,6 +760,8 @@ void run_repair_of_unreachable_trees(Simulation& simulation) {
 const DirectedScenarios kScenarios{
     {"revival-of-widened-home", run_revival_of_widened_home},
     {"revival-of-widened-share", run_revival_of_widened_share},
+    {"revival-with-aborted-copy", run_revival_with_aborted_copy},
+    {"revival-with-redirect-of-lost-handoff", run_revival_with_redirect_of_lost_handoff},
     {"revival-after-widening-and-move", run_revival_after_widening_and_move},
     {"revival-of-copying-source", run_revival_of_copying_source},
     {"revival-of-former-owner", run_revival_of_former_owner},

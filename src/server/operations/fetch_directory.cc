@@ -13,7 +13,10 @@ Status fetch_directory(SetState& state, const pb::FetchDirectory& request, pb::S
           find_running_attempt(state, request.directory_id())) {
     response.set_widening_attempt_index(*attempt_index);
     SHOAL_TRY(export_entries(state, request, response));
-  } else if (has_obsolete_entries(state, request.directory_id())) {
+  } else if (has_obsolete_entries(state, request.directory_id()) &&
+             state.widening_directories.at(request.directory_id()).removal_cursor().empty()) {
+    // A restoration replaces a set's copy, so it needs all entries. Their removal starts only once every
+    // replica has its copy.
     response.set_widened_at(state.widening_directories.at(request.directory_id()).finished_at());
     if (request.reads_obsolete_entries()) SHOAL_TRY(export_entries(state, request, response));
   }

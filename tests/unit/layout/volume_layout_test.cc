@@ -40,5 +40,36 @@ TEST(VolumeLayout, ViewConvergesFromChangesInAnyOrder) {
   }));
 }
 
+// Returns a layout in which set 1 is the recorded owner of all slots, with a redirect of slots 0 to 7 to
+// set 2.
+VolumeLayout make_redirected_layout() {
+  pb::LayoutDelta delta;
+  delta.set_version(1);
+  *delta.add_assignments() = make_assignment({0, kSlotCount}, {.set_id = 1, .epoch = 1, .version = 1});
+  *delta.add_assignments() = make_assignment({0, 8}, {.set_id = 2, .epoch = 2});
+  VolumeLayout layout;
+  layout.merge(delta);
+  return layout;
+}
+
+TEST(VolumeLayout, RevivalDropsRedirectsUntilTheSourceRepeatsThem) {
+  const pb::LayoutDelta earlier_delta = make_redirected_layout().get_delta(0);
+  VolumeLayout view;
+  const auto get_owner_id = [&view] { return view.get_slot_map().find_owner(0).set_id; };
+  view.merge(earlier_delta);
+  EXPECT_EQ(get_owner_id(), 2U);
+
+  pb::LayoutDelta revival;
+  revival.set_revival_count(1);
+  view.merge(revival);
+  EXPECT_EQ(get_owner_id(), 1U);
+  view.merge(earlier_delta);
+  EXPECT_EQ(get_owner_id(), 1U);
+  view.merge_refusal(earlier_delta, SlotSet(Interval{8, 9}));
+  EXPECT_EQ(get_owner_id(), 1U);
+  view.merge_refusal(earlier_delta, SlotSet(Interval{7, 8}));
+  EXPECT_EQ(get_owner_id(), 2U);
+}
+
 }  // namespace
 }  // namespace shoal
