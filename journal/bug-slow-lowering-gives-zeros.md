@@ -14,3 +14,6 @@ that such a reply implies if the attributes have changed since the READ began, a
 **Test.** `caches/slow-lowering-gives-zeros` delays the mount's `statx` calls. It failed in 8 of 8 runs without the fix.
 
 For a lowering that fails, see `bug-failed-lowering-gives-zeros.md`.
+
+The test ends `strace` with `SIGKILL`. With `SIGTERM`, one run timed out. In slow runs, `strace` waited for threads that were blocked on the page of a READ,
+while it kept the lowering threads stopped.

@@ -41,7 +41,8 @@ def check_sizes():
     is_resumed.set()
     os.kill(mount.process_id, signal.SIGCONT)
     concurrent.futures.wait(readers, 8)
-    tracer.terminate()
+    # After SIGTERM, strace waits for each thread to stop. One can be blocked by a thread that strace has not released.
+    tracer.kill()
     log("sizes:", sizes := [reader.result(120) for reader in readers])
     return sizes != [{FILE_SIZE}] * FILE_COUNT and f"sendfile did not always copy FILE_SIZE={FILE_SIZE} bytes"
 
