@@ -118,6 +118,7 @@ void Replicator::clear_window() {
 void Replicator::restart() {
   match_index_ = 0;
   received_index_ = 0;
+  has_accepted_append_ = false;
   tick_count_since_loss_.reset();
   next_index_ = node_.engine.get_last_index() + 1;
   rebuild_index_.reset();
@@ -126,12 +127,14 @@ void Replicator::restart() {
 }
 
 void Replicator::record_loss() {
-  if (!tick_count_since_loss_ && received_index_ < last_sendable_index_) tick_count_since_loss_ = 0;
+  if (has_accepted_append_ && !tick_count_since_loss_ && received_index_ < last_sendable_index_)
+    tick_count_since_loss_ = 0;
 }
 
 bool Replicator::is_delivery_failing() const { return tick_count_since_loss_ == kMaxTickCountSinceLoss; }
 
 void Replicator::handle_tick(bool is_member_silent) {
+  if (is_member_silent) has_accepted_append_ = false;
   if (is_member_silent || rebuild_index_) tick_count_since_loss_.reset();
   if (tick_count_since_loss_ && !is_delivery_failing()) ++*tick_count_since_loss_;
   if (rebuild_index_ || (!is_probing_ && match_index_ + 1 == next_index_)) return;
@@ -144,6 +147,7 @@ void Replicator::handle_tick(bool is_member_silent) {
 
 void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
   if (rebuild_index_ || accepted.received_index() > node_.engine.get_last_index()) return;
+  has_accepted_append_ = true;
   if (accepted.received_index() > received_index_) {
     received_index_ = accepted.received_index();
     tick_count_since_loss_.reset();

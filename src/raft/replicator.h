@@ -65,6 +65,8 @@ class Replicator {
   LogIndex match_index_ = 0;
   LogIndex received_index_ = 0;               // The member holds the log up to here, synced or not.
   std::optional<int> tick_count_since_loss_;  // Reset when received_index_ advances.
+  // Since the member was last silent or restarted. Until then, missing entries are a backlog and not a loss.
+  bool has_accepted_append_ = false;
   LogIndex last_sendable_index_ = 0;
   bool is_probing_ = false;
   bool is_recovering_ = false;

@@ -70,6 +70,21 @@ TEST_F(ElectionTest, LeaderWhoseEntriesAreDelayedStays) {
   simulation.run_for(30s);
 }
 
+TEST_F(ElectionTest, LeaderStaysWhileOnlyLiveFollowerReceivesBacklogSlowly) {
+  const Term term = leader->replica->get_term();
+  network.isolate(first_follower->get_address());
+  group.write_commands(5);
+  simulation.run_for(30s);
+  network.set_filter([](const simulator::Packet& packet) {
+    return packet.connection->channel == Channel::kDefault && packet.is_to_server() ? 2500ms : 0ms;
+  });
+  network.heal();
+  simulation.run_for(1s);
+  second_follower->machine.lose_power();
+  EXPECT_TRUE(simulation.run_task(group.write(*leader, 0)));
+  EXPECT_EQ(leader->replica->get_term(), term);
+}
+
 TEST_F(ElectionTest, PausedLeaderServesNoStaleRead) {
   leader->get_loop().pause();
   simulation.run_for(600ms);
