@@ -43,7 +43,8 @@ Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& reques
                                           std::string value) {
   Result<Acl> acl = parse_acl(value);
   if (!acl || std::ranges::none_of(*acl, is_unmapped)) co_return value;
-  const std::optional<SystemCall> call = co_await find_system_call(loop, request.get_thread_id(), 1s);
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop, request.get_thread_id(), 1s, AcceptedAbi::kAny);
   if (!call || may_return_attribute(*call)) co_return value;
   // A caller's uid and gid are always mapped. But an unmapped supplementary group can be that of any
   // unmapped entry or the unmapped owning group, whose entry then applies instead of ACL_OTHER.

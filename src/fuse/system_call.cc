@@ -152,23 +152,28 @@ std::string_view read_system_call_text(pid_t thread_id) {
   return reader.read_prefix(thread_id);
 }
 
-std::optional<SystemCall> parse_system_call(std::string_view text) {
-  // The call's number in decimal, then its arguments and the stack pointer in hexadecimal.
+std::optional<SystemCall> parse_system_call(std::string_view text, AcceptedAbi abi) {
+  // The call's number in decimal, then its arguments, stack pointer and program counter in hexadecimal.
   const auto consume_register = [&](std::uint64_t& value) { return consume_number(text, " 0x", 16, value); };
   SystemCall call;
   std::uint64_t stack_pointer = 0;
+  std::uint64_t program_counter = 0;
   if (!consume_number(text, "", 10, call.number) || !std::ranges::all_of(call.arguments, consume_register) ||
-      !consume_register(stack_pointer))
+      !consume_register(stack_pointer) || !consume_register(program_counter))
     return std::nullopt;
   call.is_io_uring_worker = stack_pointer == 0;
+  const bool may_be_32_bit =
+      !call.is_io_uring_worker && std::max(stack_pointer, program_counter) <= UINT32_MAX;
+  if (may_be_32_bit && abi == AcceptedAbi::kNative) return std::nullopt;
   return call;
 }
 
-Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout) {
+Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout,
+                                                 AcceptedAbi abi) {
   const MonotonicTime deadline = loop.now() + timeout;
   for (Duration delay = 10us;; delay *= 2) {
     const std::string_view text = read_system_call_text(thread_id);
-    if (!text.starts_with("running") || loop.now() >= deadline) co_return parse_system_call(text);
+    if (!text.starts_with("running") || loop.now() >= deadline) co_return parse_system_call(text, abi);
     co_await sleep_for(loop, delay);
   }
 }

@@ -44,14 +44,19 @@ struct SystemCall {
   [[nodiscard]] bool may_hold_directory_lock(bool follows_lookup) const;
 };
 
+// A 32-bit program has other call numbers than SYS_*: its open has the number of fstat on x86. With kNative,
+// it counts as a caller that the mount may not trace.
+enum class AcceptedAbi : std::uint8_t { kNative, kAny };
+
 // These send no request to the file's file system.
 FileId get_descriptor_file_id(pid_t thread_id, int descriptor);
 std::optional<std::uint64_t> find_descriptor_position(pid_t thread_id, int descriptor);
 
 // Returns the content of /proc/ID/syscall, which is valid until this thread's next call.
 std::string_view read_system_call_text(pid_t thread_id);
-std::optional<SystemCall> parse_system_call(std::string_view text);
+std::optional<SystemCall> parse_system_call(std::string_view text, AcceptedAbi abi = AcceptedAbi::kNative);
 // Returns no value without permission to trace the thread, or if it has not gone to sleep within `timeout`.
-Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout);
+Task<std::optional<SystemCall>> find_system_call(EventLoop& loop, pid_t thread_id, Duration timeout,
+                                                 AcceptedAbi abi = AcceptedAbi::kNative);
 
 }  // namespace shoal
