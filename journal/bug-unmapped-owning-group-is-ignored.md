@@ -13,4 +13,8 @@ that both the group and others have. That differs only for modes such as 0604. E
 **Open.** `access`, `chdir` and the open of a FIFO send only a GETATTR, so they are checked only if the mount may trace the caller.
 Only the FIFO is always checked for user id 0. `access/untraceable-access-ignores-unmapped-group` is the expected failure.
 
+**Open.** A member also resolves `directory/.` and `directory/..` without search permission, as another independent model saw. The mount checks search permission in a LOOKUP, and
+the kernel sends none for these names. Their GETATTR equals that of a permitted `stat directory`, so a fix would have to resolve the paths of every call from the caller's
+memory. That was not tried. `access/dot-ignores-unmapped-group` is the expected failure.
+
 **Tests.** `access/unmapped-owning-group-is-ignored` and `.mode`.
