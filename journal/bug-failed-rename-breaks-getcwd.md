@@ -7,6 +7,12 @@ mount had removed, `getcwd` in the source gave `ENOENT` until its name was looke
 
 **Fix.** Such a reply passes the same check as that of a LOOKUP. The dentry is restored afterwards, and if mounts are below it, the reply is `ESTALE`, which invalidates nothing.
 
+**Failed attempt.** The first version restored the dentry after 20 ms. A model that tested it independently kept the caller from running for longer, and
+the kernel then dropped the dentry again. The mount now also waits until the caller has applied the reply.
+
+**Not fixed.** In Linux 6.12's source, `ENOENT` from RMDIR invalidates the dentry too. The tester's script did not reproduce that on 7.3.
+A file whose rename failed in this way shows as deleted in `/proc/PID/fd`.
+
 **Cost.** `getcwd` can still fail for some tens of milliseconds. With mounts below the source, a rename into a removed working directory or descriptor gives `ESTALE`, not `ENOENT`.
 
-**Test.** `mount/failed-rename-breaks-getcwd`.
+**Test.** `mount/failed-rename-breaks-getcwd`, and its variant `stalled`.

@@ -177,11 +177,22 @@ Task<bool> DirectoryMover::needs_temporary_node(NodeId node_id, pid_t thread_id,
   co_return true;
 }
 
-Task<NodeId> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
-                                           pid_t thread_id, MonotonicTime fetch_time) {
+Task<Result<NodeId>> DirectoryMover::add_directory(const NodeLocation& location, const Attributes& attributes,
+                                                   pid_t thread_id, MonotonicTime fetch_time) {
   may_have_new_uses_ = true;
-  if (const NodeState* parent = nodes_.find_state(location.parent); parent == nullptr || parent->is_temporary)
-    co_return nodes_.add_temporary_directory(location, attributes);
+  if (const NodeState* parent = nodes_.find_state(location.parent);
+      parent == nullptr || parent->is_temporary) {
+    // A directory with mounts can have moved below the parent without this mount's knowledge.
+    if (nodes_.find_node(attributes.inode_id) != 0) co_await scanner_.scan_uses();
+    const NodeId lasting_id = nodes_.find_node(attributes.inode_id);
+    if (!may_have_mounts(scanner_.get_last_uses(), lasting_id))
+      co_return nodes_.add_temporary_directory(location, attributes);
+    name_hints_[attributes.inode_id] = location.name;
+    request_move(lasting_id);
+    // After a revalidation has failed, the kernel continues the call under its locks.
+    if (!nodes_.find_directory(location)) pause_until_moved(thread_id, lasting_id);
+    co_return ErrorCode::kStaleHandle;
+  }
   const NodeId node_id = nodes_.find_node(attributes.inode_id);
   const NodeLocation old_location = nodes_.get_location(node_id);
   const bool is_elsewhere =
@@ -248,6 +259,16 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   co_await move_directory(node_id, kMaxPause);
   co_await sleep_for(loop_, kRevalidationDelay);
   co_return false;
+}
+
+void DirectoryMover::restore_entries(pid_t thread_id, std::vector<NodeId> node_ids) {
+  std::erase_if(node_ids, [&](NodeId node_id) { return !nodes_.find_attributes(node_id); });
+  if (!node_ids.empty()) tasks_.spawn(move_after_reply(thread_id, std::move(node_ids)));
+}
+
+Task<> DirectoryMover::move_after_reply(pid_t thread_id, std::vector<NodeId> node_ids) {
+  co_await pending_moves_.wait_for_rename_reply(thread_id);
+  for (const NodeId node_id : node_ids) request_move(node_id);
 }
 
 void DirectoryMover::request_move(NodeId node_id, Duration delay) {

@@ -69,9 +69,9 @@ class DirectoryMover {
   Task<> wait_if_paused(pid_t thread_id, NodeId node_id);
 
   // Counts a lookup that began at `fetch_time` and found a directory. Returns its node, or 0 if the result is
-  // outdated and the lookup must be repeated.
-  Task<NodeId> add_directory(const NodeLocation& location, const Attributes& attributes, pid_t thread_id,
-                             MonotonicTime fetch_time);
+  // outdated and the lookup must be repeated. Fails with kStaleHandle if the path would miss a mount point.
+  Task<Result<NodeId>> add_directory(const NodeLocation& location, const Attributes& attributes,
+                                     pid_t thread_id, MonotonicTime fetch_time);
   // Call it for the LOOKUP or RELEASE of a file, because a path or a descriptor can become a bind mount.
   void record_file_use() { may_have_new_uses_ = true; }
   // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
@@ -79,6 +79,9 @@ class DirectoryMover {
   // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
   // tree. Returns false if that would detach a mount below a directory that still exists.
   Task<bool> may_invalidate_entry(NodeId node_id);
+  // Call it just before a RENAME reply that drops the nodes' dentries. Those of directories return to the
+  // tree.
+  void restore_entries(pid_t thread_id, std::vector<NodeId> node_ids);
 
   // Returns the node for the lookup of an own thread, or 0.
   NodeId answer_own_lookup(const NodeLocation& location);
@@ -111,6 +114,7 @@ class DirectoryMover {
   Task<> check_location(NodeId node_id);
   // Starts a move that fetches the path at least `delay` from now, or makes the running one repeat.
   void request_move(NodeId node_id, Duration delay = 0s);
+  Task<> move_after_reply(pid_t thread_id, std::vector<NodeId> node_ids);
   Task<> run_move(NodeId node_id, Duration delay = 0s);
   // Unhashes the dentry of a removed directory, so that getcwd fails inside it.
   Task<> invalidate_entry(NodeId node_id);

@@ -74,7 +74,8 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (is_alias) {
     node_id = nodes_.add_alias(inode_id);
   } else if (S_ISDIR(attributes.mode)) {
-    node_id = co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time);
+    SHOAL_CO_ASSIGN(node_id,
+                    co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time));
     if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
   } else {
     node_id = nodes_.add_file(inode_id);

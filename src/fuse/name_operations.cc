@@ -70,7 +70,7 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
 }
 
 // After ENOENT the kernel drops both dentries from the tree, although their directories may still exist.
-Task<Status> FileSystem::fail_rename(Error error, std::array<NodeId, 2> node_ids) {
+Task<Status> FileSystem::fail_rename(pid_t thread_id, Error error, std::array<NodeId, 2> node_ids) {
   if (error.code != ErrorCode::kNotFound) co_return error;
   for (const NodeId node_id : node_ids) {
     if (!nodes_.find_attributes(node_id)) continue;
@@ -79,6 +79,7 @@ Task<Status> FileSystem::fail_rename(Error error, std::array<NodeId, 2> node_ids
     if (!may_invalidate) co_return ErrorCode::kStaleHandle;
     if (nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
   }
+  mover_.restore_entries(thread_id, {node_ids.begin(), node_ids.end()});
   co_return error;
 }
 
@@ -96,7 +97,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
   const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
   const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);
-  if (!new_name) co_return co_await fail_rename(new_name.error(), node_ids);
+  if (!new_name) co_return co_await fail_rename(thread.thread_id, new_name.error(), node_ids);
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
     const bool may_proceed =
@@ -108,7 +109,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
       posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
   mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
-  if (!status) co_return co_await fail_rename(status.error(), node_ids);
+  if (!status) co_return co_await fail_rename(thread.thread_id, status.error(), node_ids);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};

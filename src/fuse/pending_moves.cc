@@ -54,6 +54,15 @@ Task<> PendingMoves::wait_for_runnable_threads(NodeId node_id) {
   }
 }
 
+Task<> PendingMoves::wait_for_rename_reply(pid_t thread_id) {
+  const std::shared_ptr<EntryReply> reply = replies_.add_reply(thread_id);
+  reply->is_rename = true;
+  Backoff backoff(loop_, 200us, 5ms);
+  // Until the reply is sent, the thread sleeps as if it had applied it.
+  co_await backoff.wait();
+  while (!replies_.poll_reply(*reply)) co_await backoff.wait();
+}
+
 Task<> PendingMoves::wait_for_all_threads(NodeId node_id, Duration timeout) {
   const MonotonicTime deadline = loop_.now() + timeout;
   Backoff backoff(loop_, 200us, 5ms);

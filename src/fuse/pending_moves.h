@@ -26,6 +26,8 @@ class PendingMoves {
   Task<> wait_for_runnable_threads(NodeId node_id);
   // Waits at most `timeout` until has_pending_move is false.
   Task<> wait_for_all_threads(NodeId node_id, Duration timeout);
+  // Start it just before the reply to the thread's RENAME. Ends when the thread has applied that reply.
+  Task<> wait_for_rename_reply(pid_t thread_id);
 
  private:
   struct Reply {
