@@ -8,12 +8,24 @@ import errno
 import os
 import sys
 
-from harness import IS_CONTROL, LocalCluster, become_user, compile_program, require, run_command, run_test, write_file
+from harness import (
+    IS_CONTROL,
+    LocalCluster,
+    become_user,
+    compile_program,
+    log,
+    require,
+    run_command,
+    run_test,
+    write_file,
+)
 
 
 def check_open():
     architecture = "-m64" if "--int80" in sys.argv else "-m32"
     program = compile_program("open_32_bit.c", architecture, "-nostdlib", "-static", "-Wl,--entry=open_file")
+    if run_command("sh", "-c", '"$0"', program, check=False, cwd="/proc").returncode != errno.ENOENT:
+        return log("this kernel runs no 32-bit system calls, so it cannot have the bug")
     cluster = LocalCluster(3, mount_options="allow_other")
     remote, local = cluster.mount_volume("remote"), cluster.mount_volume("local")
     write_file(remote + "/directory/file", b"")
