@@ -1,13 +1,27 @@
 """A mount is killed after it has synced its store to a shared mapping. Another mount's mapping must stay usable.
 
-With --control, the mount is not killed.
+With --populate, a later mmap with MAP_POPULATE must return. With --control, the mount is not killed.
 """
-# Properties: seconds=20 timeout=170
+# Properties: seconds=20 timeout=170 variant=populate
 import mmap
 import os
 import signal
+import sys
 
-from harness import IS_CONTROL, LocalCluster, require, run_test, write_file
+from harness import IS_CONTROL, LocalCluster, require, run_test, wait_until, write_file
+from harness.mappings import check_load
+
+
+def check_populate(path):
+    descriptor = os.open(path, os.O_RDWR)
+    if (process_id := os.fork()) == 0:
+        mmap.mmap(descriptor, 0, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE)
+        os._exit(0)
+    if wait_until(lambda: os.waitpid(process_id, os.WNOHANG)[0], 5):
+        return None
+    os.kill(process_id, signal.SIGKILL)
+    os.waitpid(process_id, 0)
+    return "mmap with MAP_POPULATE did not return within 5 s"
 
 
 def check_survivor():
@@ -20,10 +34,8 @@ def check_survivor():
     faulty.flush()
     if not IS_CONTROL:
         os.kill(mounts[0].process_id, signal.SIGKILL)
-    if (process_id := os.fork()) == 0:
-        os._exit(0 if survivor[0] == 1 else 1)
-    exit_code = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
-    return exit_code and ("the load raised SIGBUS" if exit_code == -signal.SIGBUS else f"exit_code={exit_code}")
+    violation = check_load(survivor, 0, 1)
+    return check_populate(mounts[1].path + "/file") if "--populate" in sys.argv else violation
 
 
 run_test(check_survivor)
