@@ -1,0 +1,13 @@
+# mmap with MAP_POPULATE does not return while reads fail (open)
+
+Found by a model that used a mapping on a stopped set.
+
+**Symptom.** With a `request_timeout` of 5 s and all storage servers killed, a load raised `SIGBUS` after 15 s, but `mmap` had not returned after 90 s.
+After lost stores each read fails at once, and the mount logged 49 MB in 5 s.
+
+**Cause.** In Linux 6.12, `filemap_fault` discards the read's error and returns `VM_FAULT_RETRY` if it has released the `mmap_lock`. A page fault then retries with
+`FAULT_FLAG_TRIED` and keeps the lock. `__mm_populate` instead starts again without that flag. `mlock` uses the same loop, and was not tested.
+
+**Not fixed.** No error reply ends the loop, and a successful one would cache wrong content. The mount could limit the rate of its log, which was not built.
+
+**Test.** `caches/dead-host-kills-users-of-mapping.populate`, an expected failure.
