@@ -1,4 +1,4 @@
-"""A mount is killed while it holds a synced page that no client uses. Another mount keeps loading from a different page.
+"""A mount is killed while it holds a synced page that no client uses. Another mount loads from a different page.
 
 Its mapping must stay usable when a third client later reads the first page. With --control, the mount is not killed.
 """
