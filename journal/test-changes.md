@@ -313,7 +313,7 @@ A model that had written none of them read every change to an existing file unde
 
 ### Weaker, and restored
 
-No second reader has checked these restorations.
+The model that led the work read these restorations (`7742e5dd`) as second reader, and found them as strict or stricter.
 
 | Test | What it had stopped detecting | Restoration |
 |---|---|---|
@@ -336,3 +336,14 @@ A run of the checker with `expire-locks` and `kill-leader` then found no violati
 | `two-truncations-deadlock`, `leader-with-wrong-mtu-stops-set`, `other-program-takes-ballast` | No longer expected to fail, with the same workloads. The first keeps its marker for a new variant |
 | Both `index-*`, `drain-accepted-with-heavy-slot`, `load-is-older-than-completed-read`, `command-replaces-file-of-other-type` | They add a variant or a check, and keep their steps and limits |
 | `blocked-lowerings-take-last-threads`, `slow-append-restarts-beside-writers` | A shorter timeout and the same soft limit; a function moves to the harness |
+
+## The `sendfile` tests, and the last expected failures
+
+The model that led the work read `299e79c5` and `688d9a4c` as second reader, and found them as strict or stricter.
+Another model, which had written none of the changes below, read and ran them at a load average of 130 to 190. `2dcffd03` changes only documents.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| `sendfile-returns-padding` (`26e286f9`) | **Weaker, and partly restored** | It passed even if every call gave `EBUSY`. Most calls must now succeed. Single failures stay allowed, because `prepare_short_fill` refuses a READ that two lowerings overtake. None of 1.4 million calls in 9 runs failed. No second reader has checked this restoration |
+| `sendfile-returns-zero-pages` (`26e286f9`) | Stricter in its check, **narrower in its workload** | It is no longer expected to fail, and one zero byte fails it. It allows the `EBUSY` that `docs/page-cache.md` describes, in under half of the calls. It failed in 3 of 3 runs before the fix, and passed 17 of 17 after it, with no `EBUSY` in 32,000 checked calls. It no longer has a remote appender or an unaligned truncation, and checks only the appender's calls. Those cases can meet the open padding race, so they were not restored. The former script passed 6 of 6 runs after the fix |
+| `slow-lowering-gives-zeros` (`fdef1a93`) | As strict | Only the signal that ends `strace` differs. The delays and the check are the same. It failed in 2 of 2 runs before its fix, and passed 6 of 6 after it |

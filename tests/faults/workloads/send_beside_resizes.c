@@ -1,6 +1,6 @@
 // Usage: send_beside_resizes WRITTEN_PATH READ_PATH SECONDS
 // Appends nonzero bytes to a file and truncates it, while threads read it with sendfile.
-// Prints the number of calls that returned a zero. A sendfile call may fail with EBUSY.
+// Prints the numbers of calls that returned a zero, that succeeded, and that failed with EBUSY.
 #include <err.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -17,7 +17,7 @@
 enum { kReaderCount = 8, kReadLength = 1 << 15, kMaxAppendLength = 6000 };
 
 static atomic_bool is_finished;
-static atomic_int padded_read_count;
+static atomic_int padded_read_count, success_count, failure_count;
 
 static void* run_reads(void* path) {
   const int file = open(path, O_RDONLY);
@@ -27,6 +27,7 @@ static void* run_reads(void* path) {
     char content[kReadLength];
     off_t offset = 0;
     ssize_t length = sendfile(pipe_ends[1], file, &offset, kReadLength);
+    atomic_fetch_add(length < 0 ? &failure_count : &success_count, 1);
     if (length < 0 && errno == EBUSY) length = 0;
     if (length > 0) length = read(pipe_ends[0], content, kReadLength);
     if (length < 0) err(1, "reading %s", (const char*)path);
@@ -52,6 +53,6 @@ int main(int argument_count, char** arguments) {
   }
   is_finished = true;
   for (int index = 0; index < kReaderCount; ++index) pthread_join(readers[index], NULL);
-  printf("%d\n", padded_read_count);
+  printf("%d %d %d\n", padded_read_count, success_count, failure_count);
   return 0;
 }
