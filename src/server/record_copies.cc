@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "layout/revivals.h"
 #include "layout/stripes.h"
 #include "namespace/blockers.h"
 #include "namespace/entries.h"
@@ -17,7 +18,8 @@ InodeId find_changed_inode(SetState& state, const pb::Step& step) {
   return entry ? entry->value_or(pb::Entry()).inode_id() : 0;
 }
 
-void add_step_copy(SetState& state, const pb::Step& step, RecordCopies& copies) {
+void add_step_copy(SetState& state, const pb::Step& step, std::uint64_t unrepaired_revival,
+                   RecordCopies& copies) {
   const InodeId inode_id = find_changed_inode(state, step);
   if (inode_id == 0) return;
   const Result<pb::Inode> inode = get_inode(state, inode_id);
@@ -27,7 +29,8 @@ void add_step_copy(SetState& state, const pb::Step& step, RecordCopies& copies) 
   if (!inode || (is_directory(*inode) && !is_rename)) return;
   copies.byte_count += static_cast<std::int64_t>(inode->ByteSizeLong());
   copies.drops_link |= !is_rename;
-  copies.drops_last_link |= !is_rename && inode->attributes().link_count() == 1;
+  copies.drops_last_link |=
+      !is_rename && inode->attributes().link_count() == 1 && !predates_revival(inode_id, unrepaired_revival);
 }
 
 // For a change that frees up to `removed_size` bytes, and keeps `kept_size`.
@@ -53,7 +56,8 @@ std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribut
 
 }  // namespace
 
-RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request) {
+RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request,
+                                    std::uint64_t unrepaired_revival) {
   if (const pb::SetAttributes& change = request.set_attributes(); request.has_set_attributes())
     return {
         estimate_copied_bytes(state, change.inode_id(), change.has_size() ? UINT64_MAX : 0, change.size())};
@@ -70,7 +74,7 @@ RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& reque
   if (request.has_set_extended_attribute() && !request.set_extended_attribute().has_value())
     return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_extended_attribute()))};
   RecordCopies copies;
-  for (const pb::Step* step : get_steps(request)) add_step_copy(state, *step, copies);
+  for (const pb::Step* step : get_steps(request)) add_step_copy(state, *step, unrepaired_revival, copies);
   return copies;
 }
 

@@ -9,11 +9,13 @@ namespace shoal {
 struct RecordCopies {
   std::int64_t byte_count = 0;
   bool drops_link = false;
+  // False for a file that predates `unrepaired_revival`, because its copy stays until the repair.
   bool drops_last_link = false;
 };
 
 // Counts the inodes that `request` unlinks, renames, punches a hole in, or changes the attributes of. Omits a
 // truncation or a hole that frees more than it copies, and a record that cannot be read.
-RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request);
+RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request,
+                                    std::uint64_t unrepaired_revival);
 
 }  // namespace shoal

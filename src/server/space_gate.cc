@@ -224,7 +224,8 @@ Status SpaceGate::admit_to_reserve(const pb::SetRequest& request) {
   const StorageSpace space = context_.log.get_space();
   // A copy of the whole index fits.
   if (space.writable_bytes >= 0) return {};
-  const RecordCopies copies = estimate_record_copies(context_.state, request);
+  const RecordCopies copies =
+      estimate_record_copies(context_.state, request, context_.get_unrepaired_revival());
   const std::int64_t reserve_bytes = get_reserve_bytes(space);
   const std::int64_t growth_bytes = space.usable_bytes + reserve_bytes / kReserveBytesPerGrowthByte;
   if (growth_bytes < 0 && !copies.drops_link && may_enlarge_index(request))
