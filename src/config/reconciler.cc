@@ -63,6 +63,9 @@ class Reconciler {
       for (const auto& assignment : observed.description.identity().assignments()) slot_map.merge(assignment);
       revival_count = std::max(revival_count, observed.description.counters().revival_count());
     }
+    // A revival during the restore got its number before the former store's revivals and repairs were known.
+    const auto has_unfinished_revival = [](const auto& set) { return set.second.revival().has_survivor(); };
+    if (std::ranges::any_of(backup_.get_sets(), has_unfinished_revival)) ++revival_count;
     change.set_version(version_);
     change.mutable_layout()->set_revival_count(revival_count);
     (*change.mutable_volume() = backup_.get_volume()).set_is_reconciling(false);
