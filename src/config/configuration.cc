@@ -127,7 +127,8 @@ void Configuration::apply_layout_change(const pb::ConfigurationChange& change) {
         *delta.add_replica_sets() = std::move(replica_set);
       }
     }
-    if (!delta.assignments().empty() || !delta.replica_sets().empty() || delta.repaired_revival_count() != 0)
+    if (!delta.assignments().empty() || !delta.replica_sets().empty() || delta.revival_count() != 0 ||
+        delta.repaired_revival_count() != 0)
       delta.set_version(version_);
   }
   layout_.merge(delta);

@@ -7,6 +7,7 @@
 #include "config/leader_announcer.h"
 #include "config/membership_changes.h"
 #include "config/reconciler.h"
+#include "config/set_revival.h"
 #include "config/space_planner.h"
 #include "config/stop_check.h"
 #include "layout/outcome.h"
@@ -224,6 +225,7 @@ Task<Status> Controller::run_pass() {
   }
   updater_.refresh_usage();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
+    plan_uncounted_revival(configuration_, change);
     plan_set_repairs(monitor_, options_.replacement_delay, change);
     return Status();
   }));

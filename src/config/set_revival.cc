@@ -186,6 +186,13 @@ Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& reque
                     set->id());
 }
 
+void plan_uncounted_revival(const Configuration& configuration, pb::ConfigurationChange& change) {
+  const auto was_revived = [](const auto& set) { return set.second.revival().version() != 0; };
+  if (configuration.get_layout().get_revival_count() == 0 &&
+      std::ranges::any_of(configuration.get_sets(), was_revived))
+    change.mutable_layout()->set_revival_count(1);
+}
+
 Status plan_repair_record(const Configuration& configuration, std::uint64_t revival_count,
                           pb::ConfigurationChange& change) {
   const std::uint64_t max_count = configuration.get_layout().get_revival_count();

@@ -5,6 +5,7 @@
 #include "config/admin_changes.h"
 #include "config/cluster_status.h"
 #include "config/membership_changes.h"
+#include "config/set_revival.h"
 #include "config/stop_check.h"
 #include "simulator/simulation.h"
 
@@ -490,6 +491,25 @@ TEST_F(PlanningTest, OnlyTheFirstOfTwoChangesOfOneVersionApplies) {
   const pb::ConfigurationChange change = configuration_.begin_change();
   EXPECT_TRUE(configuration_.apply_change(change));
   EXPECT_EQ(configuration_.apply_change(change).code(), ErrorCode::kConflict);
+}
+
+TEST_F(PlanningTest, PublishesARevivalUnderAnEarlierReleaseOnce) {
+  create_one_set();
+  pb::ConfigurationChange change = configuration_.begin_change();
+  plan_uncounted_revival(configuration_, change);
+  EXPECT_FALSE(change.has_layout());
+  (*change.add_sets() = *configuration_.find_set(1)).mutable_revival()->set_version(change.version());
+  ASSERT_TRUE(configuration_.apply_change(change));
+
+  change = configuration_.begin_change();
+  plan_uncounted_revival(configuration_, change);
+  ASSERT_TRUE(configuration_.apply_change(change));
+  EXPECT_EQ(configuration_.get_layout().get_revival_count(), 1);
+  EXPECT_EQ(configuration_.get_layout().get_version(), change.version());
+
+  change = configuration_.begin_change();
+  plan_uncounted_revival(configuration_, change);
+  EXPECT_FALSE(change.has_layout());
 }
 
 TEST_F(PlanningTest, SnapshotKeepsEveryRecordAndDetectsDamage) {
