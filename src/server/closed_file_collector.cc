@@ -69,8 +69,9 @@ void ClosedFileCollector::record_closed_files(const pb::HandlePoll& answer) {
 PendingSpace ClosedFileCollector::estimate_pending_space() {
   if (scanned_clock_ != context_.state.get_clock() && !find_orphans())
     scanned_clock_ = context_.state.get_clock();
-  PendingSpace space{unlinked_space_, unlinked_space_, removal_index_};
+  PendingSpace space{unlinked_space_, unlinked_space_, unreported_space_, removal_index_};
   for (const auto& [time, removed_space] : recent_removals_) space.total += removed_space;
+  space.unreported += space.total;
   return space;
 }
 
@@ -79,8 +80,7 @@ Task<> ClosedFileCollector::run_rounds() {
     co_await sleep_for(context_.loop, kRoundPeriod);
     while (find_orphans()) co_await sleep_for(context_.loop, 1ms);
     const MonotonicTime now = context_.loop.now();
-    std::erase_if(recent_removals_,
-                  [&](const auto& removal) { return now - removal.first > kRemovalDuration; });
+    expire_recent_removals();
     absl::erase_if(polls_, [&](const auto& poll) { return now - poll.second.sent_at > kOrphanGracePeriod; });
     co_await forget_removed_orphans();
     update_unrepaired_revival();
@@ -116,6 +116,15 @@ bool ClosedFileCollector::find_orphans() {
   };
   return state.store.scan(std::string(cursor_), get_prefix_end(make_key(Table::kOrphan)), add_orphan) &&
          key_count == kBatchKeyCount;
+}
+
+void ClosedFileCollector::expire_recent_removals() {
+  const MonotonicTime now = context_.loop.now();
+  while (!recent_removals_.empty() && now - recent_removals_.front().first > kRemovalDuration) {
+    unreported_space_ += recent_removals_.front().second;
+    recent_removals_.pop_front();
+  }
+  if (context_.log.get_space().applied_index >= removal_index_) unreported_space_ = {};
 }
 
 Task<> ClosedFileCollector::forget_removed_orphans() {

@@ -38,8 +38,9 @@ std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space)
 
 // The space that is about to become usable.
 struct PendingSpace {
-  FileSpace unlinked;  // Of unlinked files that no session renews.
-  FileSpace total;     // Also of files whose removal may not have reached every chunk and member.
+  FileSpace unlinked;    // Of unlinked files that no session renews.
+  FileSpace total;       // Also of files whose removal may not have reached every chunk and member.
+  FileSpace unreported;  // Also of older removals, while a member's report precedes removal_index.
   std::uint64_t removal_index = 0;  // The log up to this index has the removals of all other files.
 };
 
@@ -70,6 +71,7 @@ class ClosedFileCollector {
   Task<> run_rounds();
   // Reads a batch of new orphan records. Returns true if more may follow.
   bool find_orphans();
+  void expire_recent_removals();
   Task<> forget_removed_orphans();
   // Reads the orphan records again after a revival or its repair.
   void update_unrepaired_revival();
@@ -94,6 +96,7 @@ class ClosedFileCollector {
   absl::btree_map<InodeAndSession, MonotonicTime> closed_times_;  // The session's uses until then are over.
   FileSpace unlinked_space_;
   std::deque<std::pair<MonotonicTime, FileSpace>> recent_removals_;
+  FileSpace unreported_space_;  // Has left recent_removals_ since all reports last included removal_index_.
   std::uint64_t removal_index_ = 0;
   TaskScope tasks_;
 };

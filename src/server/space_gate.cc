@@ -174,7 +174,13 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
     // Also for a call that has spent its timeout in an outage.
     if (now - *shortage_start_time_ < kMinShortageDuration) return ErrorCode::kWouldBlock;
     if (has_timed_out) return ErrorCode::kNoSpace;
-    const bool is_expected = space.applied_index < pending.removal_index ||
+    // A lagging member's report also omits the compaction that the removals allow, so they need not cover
+    // missing_bytes. Records count twice, as the index does.
+    const bool awaits_member =
+        space.applied_index < pending.removal_index &&
+        estimate_local_bytes(context_.state, pending.unreported) + 2 * pending.unreported.record_bytes >=
+            std::min(missing_bytes, byte_count);
+    const bool is_expected = awaits_member ||
                              estimate_local_bytes(context_.state, pending.total) + compactable_bytes >=
                                  missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
                              may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
