@@ -347,3 +347,16 @@ Another model, which had written none of the changes below, read and ran them at
 | `sendfile-returns-padding` (`26e286f9`) | **Weaker, and partly restored** | It passed even if every call gave `EBUSY`. Most calls must now succeed. Single failures stay allowed, because `prepare_short_fill` refuses a READ that two lowerings overtake. None of 1.4 million calls in 9 runs failed. No second reader has checked this restoration |
 | `sendfile-returns-zero-pages` (`26e286f9`) | Stricter in its check, **narrower in its workload** | It is no longer expected to fail, and one zero byte fails it. It allows the `EBUSY` that `docs/page-cache.md` describes, in under half of the calls. It failed in 3 of 3 runs before the fix, and passed 17 of 17 after it, with no `EBUSY` in 32,000 checked calls. It no longer has a remote appender or an unaligned truncation, and checks only the appender's calls. Those cases can meet the open padding race, so they were not restored. The former script passed 6 of 6 runs after the fix |
 | `slow-lowering-gives-zeros` (`fdef1a93`) | As strict | Only the signal that ends `strace` differs. The delays and the check are the same. It failed in 2 of 2 runs before its fix, and passed 6 of 6 after it |
+
+## `4d2b843a`, `76db5d93` and `2f4c77c1`
+
+A model that had written none of them read their changes to these existing tests.
+
+| Test | Verdict |
+|---|---|
+| The simulator's test bed | **Weaker, and restored.** After a revival it runs a repair before it expects the space to be freed, as the product now requires. But it discarded the repair's messages, so a fault that the removals had left without content was corrected before the last `fsck`. That repair must now change nothing. No second reader has checked this |
+| `revival-leaves-file-without-name` | Stricter. The early removal must succeed, and the other name must be readable at once through the library and a mount. The other checks are unchanged. It does not wait out the grace period, which `restore-reuses-revival-number` does |
+| `index-larger-than-free-space` | As strict, with the same workload and limits. The copy to the small disks moved to the harness, and first waits until the data takes under 3/4 of them. That is a precondition of the copy, and `removals-stop-revived-set`, with the same set-up, had about 50 MiB free beside 62 MiB of attributes |
+| `acls-stop-full-set` | As strict. The fill moved to the harness and still must end with `ENOSPC`. It lost its bound of 256 files, so a set that never refuses fails by the timeout |
+
+`2f4c77c1` changes neither of the last two.

@@ -157,9 +157,11 @@ void TestBed::verify_convergence() {
   AdminClient& admin = cluster_.get_admin();
   if (expect_value(simulation_.run_task(admin.fetch_layout()), "fetching the layout").get_revival_count() !=
       0) {
-    expect_value(simulation_.run_task(
-                     fsck::repair_names(admin, {.bucket_count = 1024}, [](const std::string&) {}), 1h),
+    std::string repairs;
+    const auto log_repair = [&repairs](const std::string& message) { repairs += message + "; "; };
+    expect_value(simulation_.run_task(fsck::repair_names(admin, {.bucket_count = 1024}, log_repair), 1h),
                  "the repair");
+    expect_true(repairs.empty(), "the removals left faults that needed a repair: {}", repairs);
   }
   expect_space_freed();
   cluster_.expect_clean_fsck();
