@@ -36,6 +36,22 @@ of a READ that waited for the lowering. `SizeLowerer` now starts another thread 
 **Test.** `mount/sendfile-returns-zero-pages` fails within 2 s without the fix. It replaces the expected failure of that name, whose readers overlapped growth
 and so could meet [the padding race](bug-cached-read-returns-padding.md). It checks every byte, but only in the appender's own calls.
 
+## Regression: callers that are not visible in `/proc`
+
+A model that tested the mount independently ran it in its own PID namespace, with no fault. Loads gave `SIGBUS` after 3 s, and appends stalled for 3 to 16 s.
+The state of such a caller is unknown, so the READ waited for the inode's lock. The next append held that lock, and waited for the READ's page.
+
+**Fix.** 100 ms after its reply, such a caller is treated like a writer that sleeps uninterruptibly. A READ of the last page can wait that long.
+`SizeLowerer` also restarts a lowering whose thread is not visible. With another namespace's `/proc`, the finder's script had stalls of 5 s and `SIGBUS`
+in 1 of 4 runs without that, in 1 of 7 before the fix above, and in none of 21 with it. No test forces that restart.
+
+**Test.** `mount/hidden-appender-stalls-page-faults` and its variant `own-proc` force the lock order, and fail without the fix.
+
+**Failed attempt.** Answering after one lowering, without the wait, gave zeros in 3 of 4 runs of `mount/sendfile-returns-zero-pages.hidden-caller`.
+
+**Open.** The timeout proves nothing. From reading, a caller that raises the size later, because it is preempted or its FALLOCATE waits for a page, still exposes zeros.
+So that variant is an expected failure that usually passes, and the README lists the case.
+
 ## Limits
 
 These come from reading:

@@ -195,6 +195,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   struct ExtensionReply {
     pid_t thread_id = 0;
     bool is_write = false;
+    MonotonicTime time = {};
   };
 
   struct PendingFill {

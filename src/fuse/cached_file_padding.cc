@@ -17,6 +17,9 @@ namespace {
 constexpr Duration kEarlierFillTimeout = 250ms;
 // The holder of the inode's lock can wait for a page of the READ. The READ then fails.
 constexpr Duration kLateRaiseTimeout = 1s;
+// Only the inode's lock proves the raise of a caller that is not visible in /proc, and its next holder can
+// wait for the READ. So this long after its reply, that caller is assumed not to be runnable.
+constexpr Duration kInvisibleCallerTimeout = 100ms;
 
 }  // namespace
 
@@ -40,6 +43,7 @@ Task<> CachedFile::prepare_extension_reply(ExtensionReply reply, std::uint64_t e
     co_await remove_accessed_pages(PageRanges(tail) - locked_pages);
   }
   extension_reply_ = reply;
+  extension_reply_->time = kernel_.loop.now();
   ++extension_reply_count_;
 }
 
@@ -47,11 +51,14 @@ bool CachedFile::prepare_last_page(PendingFill& pending) {
   if (!may_raise_late()) return true;
   if (extension_reply_ && has_applied_reply(extension_reply_->thread_id)) extension_reply_.reset();
   bool is_safe = !extension_reply_;
-  if (extension_reply_ && is_uninterruptible(extension_reply_->thread_id)) {
+  const bool has_caller_timed_out = extension_reply_ && !is_visible_in_proc(extension_reply_->thread_id) &&
+                                    kernel_.loop.now() >= extension_reply_->time + kInvisibleCallerTimeout;
+  if (has_caller_timed_out || (extension_reply_ && is_uninterruptible(extension_reply_->thread_id))) {
     // Before its raise, a writer waits only for the locked pages of its range, and removes them in ascending
     // order. So it has raised the size, or will first remove `page`, unless it waits for a later one.
     const PageRange page = get_kernel_pages(std::max(size_, pending.pages.lower()), 1);
-    is_safe = extension_reply_->is_write && !intersects(get_locked_pages(), get_pages(page.upper()));
+    is_safe = (extension_reply_->is_write || has_caller_timed_out) &&
+              !intersects(get_locked_pages(), get_pages(page.upper()));
     // Only a read-ahead has several pages. After its failure the kernel requests them one at a time.
     pending.is_refused = !is_safe && pending.pages != page;
   }

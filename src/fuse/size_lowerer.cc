@@ -134,7 +134,9 @@ Task<LoweringResult> SizeLowerer::lower_size(std::uint64_t size, std::function<b
     if (loop_.now() < restart_time) continue;
     restart_time = loop_.now() + kRestartDelay;
     // A writer can raise the size again while the thread waits for a page whose READ waits for this call.
-    if (lowering->is_answered && is_uninterruptible(lowering->thread_id) &&
+    // The state of that thread is unknown if /proc belongs to another pid namespace.
+    if (lowering->is_answered &&
+        (is_uninterruptible(lowering->thread_id) || !is_visible_in_proc(lowering->thread_id)) &&
         lowering->is_awaited.exchange(false))
       lowering = start_lowering();
   }

@@ -3,10 +3,12 @@
 No file ever contains a zero byte, so sendfile must not return one. It may fail with EBUSY.
 Only a file's single appender checks the bytes, because caches/sendfile-returns-padding covers the calls that overlap
 growth. The other readers fill the page cache. With --control there are no truncations.
+With --hidden-caller the callers are outside the PID namespace of the appender's mount.
 """
-# Properties: seconds=10 timeout=150
+# Properties: seconds=10 timeout=150 variant=hidden-caller
 import os
 import random
+import sys
 
 from harness import IS_CONTROL, LocalCluster, log, require, run_test, write_file
 from harness.races import repeat_calls, try_send_file
@@ -18,7 +20,8 @@ MIN_SIZE = 2 * os.sysconf("SC_PAGESIZE")
 
 def check_sendfile():
     cluster = LocalCluster(3)
-    local, remote = cluster.mount_volume(), cluster.mount_volume()
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"] if "--hidden-caller" in sys.argv else []
+    local, remote = cluster.mount_volume(prefix=prefix), cluster.mount_volume()
     violations, has_succeeded = [], []
 
     def append_and_check(appender, reader):
