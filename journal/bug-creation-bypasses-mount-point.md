@@ -9,6 +9,8 @@ But one with mounts could have moved there without this mount's knowledge.
 **Fix.** A lookup in a temporary node never returns a directory that has mounts. It starts that directory's move and gives `ESTALE`, and the kernel's repetition waits for the move.
 
 **Cost.** Such a lookup of a known directory reads `/proc`. A call that the kernel has already repeated fails with `ESTALE`.
+So do `mkdir`, `mknod` and `symlink` of that directory's name, which the kernel does not repeat. A model that tested the mount independently showed that without a contended lock.
+It is open, and no fix was tried: `mount/mkdir-through-temporary-node-gives-estale` is the expected failure. `7691dfe` gave `EEXIST` in one run of it.
 
 **Test.** `mount/creation-bypasses-mount-point`.
 
