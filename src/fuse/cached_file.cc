@@ -346,6 +346,8 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   co_await wait_for_pass(/*may_block_removal=*/true);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
+  has_truncation_shrunk_ = size_before_truncation_ > size_ ||
+                           has_other_size([this](std::uint64_t other) { return other > size_; });
   has_skipped_lowering_ = false;
   co_return attributes;
 }

@@ -245,6 +245,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // True while a change by this mount may modify `pages`, or move the end of the file out of them.
   [[nodiscard]] bool is_changing_pages(PageRange pages) const;
   [[nodiscard]] bool may_be_unapplied(const Reply& reply, pid_t requesting_thread_id) const;
+  // True while a reply to this READ could reach the kernel before the last truncation's size.
+  [[nodiscard]] bool may_precede_truncation(const Request& request) const;
   void repeat_raise_later();
   [[nodiscard]] bool has_appenders() const { return append_handle_count_ != 0 || has_appended_; }
   // Ends the expiry of the size, unless the watch cannot be renewed.
@@ -422,6 +424,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   std::uint64_t refused_attribute_version_ = 0;
   PageRanges refused_pages_;  // Their next READs have at least that version.
   std::optional<MonotonicTime> truncation_barrier_deadline_;
+  bool has_truncation_shrunk_ = false;  // For truncation_reply_.
   bool allows_cached_writes_ = false;
 
   std::list<PendingFill> pending_fills_;

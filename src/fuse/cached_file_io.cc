@@ -67,6 +67,13 @@ bool CachedFile::may_be_unapplied(const Reply& reply, pid_t requesting_thread_id
          is_runnable(reply.thread_id);
 }
 
+bool CachedFile::may_precede_truncation(const Request& request) const {
+  if (is_visible_in_proc(truncation_reply_.thread_id))
+    return may_be_unapplied(truncation_reply_, request.get_thread_id());
+  // That caller then waits for the READ's pages, so further truncations cannot starve the READ.
+  return has_truncation_shrunk_ && kernel_.loop.now() < truncation_reply_.time + kResumeTimeout;
+}
+
 PageRanges CachedFile::get_locked_pages() const {
   PageRanges pages;
   for (const PendingFill& fill : pending_fills_) {
@@ -110,8 +117,7 @@ Task<Status> CachedFile::fill_pages(Request& request, OpenFile& file, std::uint6
       if (!request.is_answered()) record_refused_fill(pages);
       co_return ErrorCode::kBusy;
     }
-    while (may_be_unapplied(truncation_reply_, request.get_thread_id()))
-      co_await sleep_for(kernel_.loop, kPollInterval);
+    while (may_precede_truncation(request)) co_await sleep_for(kernel_.loop, kPollInterval);
   }
   co_return {};
 }
@@ -214,8 +220,10 @@ Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bo
   const bool is_short = content.size() < length(pages);
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
   if (pages.upper() > size_) {
-    if (is_kernel_size_greater_ || kernel_file_.has_size_expired() ||
-        may_be_unapplied(truncation_reply_, request.get_thread_id()) || !prepare_last_page(pending))
+    // The kernel keeps its size until the reply to a truncation that has started during the read.
+    if (is_truncating_file() && is_changing_pages(pages)) co_return ErrorCode::kStaleDataEpoch;
+    if (is_kernel_size_greater_ || kernel_file_.has_size_expired() || may_precede_truncation(request) ||
+        !prepare_last_page(pending))
       co_return ErrorCode::kStaleDataEpoch;
   }
   // A lowering and writeback zero a page beyond the kernel's size. A store would then save those zeros.
