@@ -11,6 +11,11 @@ filled, and every unlink timed out, also after a restart. A rerun of `index-comp
 | Unlinks waited for earlier files to be freed with 160 MiB free, since ordinary garbage in the index exceeded its headroom. After a failover, that takes 34 s | They wait only if their copies do not fit | `index-compaction-stops-set.failover` |
 | A hole copies the record too: 1,300 holes of one byte stopped the set. Found by reading | Its first request is charged, unless it frees more | `holes-stop-full-set` |
 | A hole in a sparse range beyond the first MiB counted as growth, and got `ENOSPC`. A model that tested the core found that with `full-set-matrix` | Only a request that raises the size counts | `full-set-refuses-renames` |
+| A long hole was refused at a later step, after earlier ones had removed data. A model that tested this fix independently found that, and the next row | Only the first step is charged | `refused-hole-removes-data` |
+| A hole beyond the data counted as freeing the file's bytes, and stopped the set (`empty-holes-stop-full-set`) | Only bytes in the file's first data range count | `RecordCopiesTest` |
+
+A hole over a whole file of 3 MiB is charged, since its request shows no chunk that it surely covers (`full-set-refuses-dense-hole`). From reading, so is the hole that follows a refused append,
+whose chunks then keep their space until the file is truncated or removed.
 
 **Cost.** `chmod`, renames, small holes and the unlink of one of several links can fail with `ENOSPC`. A leader that is short of space reads the inode once more.
 

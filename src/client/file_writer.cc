@@ -134,14 +134,16 @@ Task<Status> FileWriter::extend_file(std::uint64_t min_size) {
 }
 
 Task<Status> FileWriter::punch_hole(std::uint64_t offset, std::uint64_t length) {
+  const std::uint64_t begin = offset;
   for (const std::uint64_t end = offset + length; offset < end;) {
-    Modification hole{.offset = offset, .end = std::min(end, kChunkSize)};
+    Modification hole{.offset = offset, .end = std::min(end, kChunkSize), .continues_hole = offset != begin};
     offset = end;
     if (end > kChunkSize) {
       SHOAL_CO_ASSIGN(const pb::SetResponse data,
                       co_await fetch_data_ranges(session_, inode_id_, std::max(hole.offset, kChunkSize),
                                                  kMaxHoleStepRangeCount));
       hole.hole_ranges = list_hole_ranges(hole.offset, end, data.data_ranges());
+      if (hole.continues_hole && hole.hole_ranges.empty()) break;
       if (!hole.hole_ranges.empty()) hole.end = hole.hole_ranges.back().get_file_end();
       const bool has_more_data = hole.hole_ranges.size() == kMaxHoleStepChunkCount ||
                                  data.data_ranges_size() == kMaxHoleStepRangeCount;
@@ -253,6 +255,7 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modific
   reservation.set_begin_index(chunk_indexes.begin);
   reservation.set_end_index(chunk_indexes.end);
   reservation.set_purpose(purpose);
+  reservation.set_continues_hole(modification.continues_hole);
   if (!modification.content.empty() && modification.end > std::max(modification.offset, kChunkSize)) {
     reservation.mutable_written_range()->set_begin(std::max(modification.offset, kChunkSize));
     reservation.mutable_written_range()->set_end(modification.end);

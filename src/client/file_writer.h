@@ -44,6 +44,7 @@ class FileWriter {
     Bytes content;
     bool finishes_append = false;
     bool closes_write = false;
+    bool continues_hole = false;
     std::vector<ChunkRange> hole_ranges;  // The parts of a hole in the later chunks that hold data.
   };
 

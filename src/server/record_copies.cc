@@ -33,15 +33,30 @@ void add_step_copy(SetState& state, const pb::Step& step, std::uint64_t unrepair
       !is_rename && inode->attributes().link_count() == 1 && !predates_revival(inode_id, unrepaired_revival);
 }
 
-// For a change that frees up to `removed_size` bytes, and keeps `kept_size`.
-std::int64_t estimate_copied_bytes(SetState& state, InodeId inode_id, std::uint64_t removed_size,
-                                   std::uint64_t kept_size = 0) {
+std::int64_t estimate_copied_bytes(const pb::Inode& inode, std::uint64_t freed_size) {
+  const std::size_t record_size = inode.ByteSizeLong();
+  return freed_size >= record_size ? 0 : static_cast<std::int64_t>(record_size);
+}
+
+std::int64_t estimate_copied_bytes(SetState& state, const pb::SetAttributes& change) {
+  const Result<pb::Inode> inode = get_inode(state, change.inode_id());
+  if (!inode) return 0;
+  const std::uint64_t stored_size = get_stored_size(inode->attributes());
+  return estimate_copied_bytes(*inode,
+                               change.has_size() ? stored_size - std::min(stored_size, change.size()) : 0);
+}
+
+// For a hole at the bytes [begin, end). The inode's record shows data only in the range that starts at block
+// 0.
+std::int64_t estimate_copied_bytes(SetState& state, InodeId inode_id, std::uint64_t begin,
+                                   std::uint64_t end) {
   const Result<pb::Inode> inode = get_inode(state, inode_id);
   if (!inode) return 0;
-  const std::size_t record_size = inode->ByteSizeLong();
-  const std::uint64_t stored_size = get_stored_size(inode->attributes());
-  const std::uint64_t freed_size = std::min(removed_size, stored_size - std::min(stored_size, kept_size));
-  return freed_size >= record_size ? 0 : static_cast<std::int64_t>(record_size);
+  const pb::Attributes& attributes = inode->attributes();
+  const std::uint64_t data_end =
+      attributes.has_block_map() ? attributes.block_map().prefix_block_count() * kFileBlockSize : kChunkSize;
+  end = std::min({end, attributes.size(), data_end});
+  return estimate_copied_bytes(*inode, end - std::min(begin, end));
 }
 
 std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribute& removal) {
@@ -58,18 +73,18 @@ std::size_t estimate_copied_bytes(SetState& state, const pb::SetExtendedAttribut
 
 RecordCopies estimate_record_copies(SetState& state, const pb::SetRequest& request,
                                     std::uint64_t unrepaired_revival) {
-  if (const pb::SetAttributes& change = request.set_attributes(); request.has_set_attributes())
-    return {
-        estimate_copied_bytes(state, change.inode_id(), change.has_size() ? UINT64_MAX : 0, change.size())};
+  if (request.has_set_attributes()) return {estimate_copied_bytes(state, request.set_attributes())};
   // Only the first request of a hole counts, since one that has begun must be able to end.
   if (const pb::WriteInode& write = request.write_inode();
       request.has_write_inode() && !write.has_data_epoch())
-    return {estimate_copied_bytes(state, write.inode_id(), write.hole_length())};
+    return {
+        estimate_copied_bytes(state, write.inode_id(), write.offset(), write.offset() + write.hole_length())};
   if (const pb::ReserveChunks& hole = request.reserve_chunks();
-      hole.purpose() == pb::ReserveChunks::PURPOSE_HOLE && !hole.has_previous_epoch()) {
+      hole.purpose() == pb::ReserveChunks::PURPOSE_HOLE && !hole.has_previous_epoch() &&
+      !hole.continues_hole()) {
     // It may cover little of its first and its last chunk.
-    const std::uint64_t chunk_count = std::max(hole.end_index() - hole.begin_index(), 2U) - 2;
-    return {estimate_copied_bytes(state, hole.inode_id(), chunk_count * kChunkSize)};
+    return {estimate_copied_bytes(state, hole.inode_id(), get_chunk_start(hole.begin_index()) + kChunkSize,
+                                  get_chunk_start(std::max(hole.end_index(), 1U) - 1))};
   }
   if (request.has_set_extended_attribute() && !request.set_extended_attribute().has_value())
     return {static_cast<std::int64_t>(estimate_copied_bytes(state, request.set_extended_attribute()))};

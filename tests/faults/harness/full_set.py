@@ -4,8 +4,9 @@ import itertools
 import os
 import signal
 import subprocess
+import time
 
-from .checks import MIB, log, require, require_within
+from .checks import MIB, get_call_result, log, require, require_within
 from .processes import run_command
 
 
@@ -14,6 +15,16 @@ def fill_set(client):
     for index in itertools.count():
         if result := client.publish_file(f"/large{index}", os.urandom(MIB)):
             return require(result == -errno.ENOSPC, f"the last shoal_publish returned {result}")
+
+
+def take_free_space(cluster):
+    """Leaves under 1 MiB on each disk for 5 s."""
+    for _ in range(50):
+        for name, disk in cluster.disks.items():
+            with open(disk + "/other", "ab") as file:
+                while cluster.get_free_mib(name) > 0:
+                    get_call_result(os.posix_fallocate, file.fileno(), file.seek(0, os.SEEK_END), MIB // 8)
+        time.sleep(0.1)
 
 
 def move_to_small_disks(cluster, size_mib):

@@ -7,11 +7,10 @@ With --control, the set is not filled.
 import errno
 import os
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, MIB, Cluster, get_call_result, require, run_test
-from harness.full_set import fill_set
+from harness import IS_CONTROL, MIB, Cluster, require, run_test
+from harness.full_set import fill_set, take_free_space
 
 VALUE_SIZE = 50_000
 
@@ -27,16 +26,6 @@ def check_renames(cluster, client):
         return f"shoal_punch_hole returned {result}"
     if errors := sorted(errno.errorcode[-result] for result in results if result):
         return f"shoal_rename failed with {errors}"
-
-
-def take_free_space(cluster):
-    """Leaves under 1 MiB on each disk for 5 s."""
-    for _ in range(50):
-        for name, disk in cluster.disks.items():
-            with open(disk + "/other", "ab") as file:
-                while cluster.get_free_mib(name) > 0:
-                    get_call_result(os.posix_fallocate, file.fileno(), file.seek(0, os.SEEK_END), MIB // 8)
-        time.sleep(0.1)
 
 
 def check_unlink(cluster, client):
