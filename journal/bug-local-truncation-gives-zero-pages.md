@@ -15,3 +15,6 @@ READs of the last page wait for 50 ms after the reply.
 
 **Open.** From reading, a truncating thread that is preempted for over 50 ms after its reply still has the former size when a READ is answered.
 The README lists that. No test forces it, and this one ignores zeros from a call that overlaps a truncation of that duration.
+
+**A regression of this fix.** A model that tested it independently found that repeated truncations to the current size starved a page fault for as long as they went on.
+Their caller does not wait for the READ's page. A READ is now repeated only for a truncation that may lower the kernel's size. Test: `mount/same-size-truncations-starve-read`.

@@ -14,6 +14,7 @@ filled, and every unlink timed out, also after a restart. A rerun of `index-comp
 | A long hole was refused at a later step, after earlier ones had removed data. A model that tested this fix independently found that, and the next row | Only the first step is charged | `refused-hole-removes-data` |
 | A hole beyond the data counted as freeing the file's bytes, and stopped the set (`empty-holes-stop-full-set`) | Only bytes in the file's first data range count | `RecordCopiesTest` |
 
+A hole beyond the first data range is charged however much it frees, as a model that tested that rule found (`full-set-refuses-large-hole`).
 A hole over a whole file of 3 MiB is charged, since its request shows no chunk that it surely covers (`full-set-refuses-dense-hole`). From reading, so is the hole that follows a refused append,
 whose chunks then keep their space until the file is truncated or removed.
 

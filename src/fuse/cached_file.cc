@@ -221,6 +221,11 @@ bool CachedFile::is_extending_file() const {
   return has_activity(Activity::Type::kExtension, PageRanges(PageRange(size_, UINT64_MAX)));
 }
 
+bool CachedFile::may_truncation_shrink() const {
+  return size_before_truncation_ > size_ ||
+         has_other_size([this](std::uint64_t other) { return other > size_; });
+}
+
 bool CachedFile::is_truncating_file() const {
   return has_activity(Activity::Type::kTruncation, PageRanges(get_pages(0)));
 }
@@ -346,8 +351,7 @@ Task<Result<Attributes>> CachedFile::truncate_file(pid_t thread_id, Task<Result<
   co_await wait_for_pass(/*may_block_removal=*/true);
   attributes.size = size_;
   truncation_reply_ = {thread_id, kernel_.loop.now()};
-  has_truncation_shrunk_ = size_before_truncation_ > size_ ||
-                           has_other_size([this](std::uint64_t other) { return other > size_; });
+  has_truncation_shrunk_ = may_truncation_shrink();
   has_skipped_lowering_ = false;
   co_return attributes;
 }

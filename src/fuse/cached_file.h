@@ -272,6 +272,8 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // True while a change by this mount may raise size_.
   [[nodiscard]] bool is_extending_file() const;
   [[nodiscard]] bool is_truncating_file() const;
+  // True if the reply to the running truncation may lower the size that the kernel has.
+  [[nodiscard]] bool may_truncation_shrink() const;
   [[nodiscard]] bool needs_raise(std::uint64_t end) const { return is_raise_pending() && end > raised_size_; }
   [[nodiscard]] bool has_writable_handles() const {
     return positional_write_handle_count_ + append_handle_count_ != 0;

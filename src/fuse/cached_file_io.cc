@@ -221,7 +221,8 @@ Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bo
   if (is_short && pages.lower() + content.size() < size_) co_return ErrorCode::kStaleDataEpoch;
   if (pages.upper() > size_) {
     // The kernel keeps its size until the reply to a truncation that has started during the read.
-    if (is_truncating_file() && is_changing_pages(pages)) co_return ErrorCode::kStaleDataEpoch;
+    if (is_truncating_file() && is_changing_pages(pages) && may_truncation_shrink())
+      co_return ErrorCode::kStaleDataEpoch;
     if (is_kernel_size_greater_ || kernel_file_.has_size_expired() || may_precede_truncation(request) ||
         !prepare_last_page(pending))
       co_return ErrorCode::kStaleDataEpoch;
