@@ -14,3 +14,13 @@ The index held 63 MiB of live data and 41 MiB of overwritten records. It counts 
 **Cost.** Heartbeat replies have one more field. A write to a full set with a member that lags can get its `ENOSPC` after 40 s instead of 3 s.
 
 **Limit.** Tombstones and small values that hide large ones do not count in `compactable_bytes`, so writes do not wait for their compaction.
+
+## Still open
+
+A model that tested these fixes independently found three more refusals. No fix was tried. Each test is expected to fail.
+
+| Test in `storage/` | Cause, from reading |
+|---|---|
+| `truncated-file-gives-enospc` | The wait for a lagging member counts only a file's size at its unlink, so a truncation does not start it |
+| Its variant `failover` (`truncated-files-give-enospc`) | Only the former leader's memory has the index of the last removal |
+| `full-volume-refuses-repair` | The repair creates `/lost+found` with an ordinary create |
