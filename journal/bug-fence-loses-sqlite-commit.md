@@ -15,7 +15,7 @@ A program that starts after all others have ended is not affected, so SQLite rec
 **Rejected.** Expiring the survivors' locks would let a new connection recover while a survivor writes to the WAL. Zeroing the pages would destroy synced data.
 Failing every lease that exists at the fence would kill the first process that restarts after a host's crash, since its fault causes the fence.
 
-**Cost.** Survivors get `SIGBUS`, also if a dead holder had modified no page, or only pages that they do not use. The mount's fills fail until it has no descriptor of the file.
+**Cost.** Survivors get `SIGBUS`, also if a dead holder had modified no page. The mount's fills of [the holder's pages](bug-late-fence-kills-users-of-mapping.md) fail until it has no descriptor of the file.
 
 **Remaining.** A holder that takes its first lock after its last page request passes no loss on through that lock. SQLite locks before it maps.
 

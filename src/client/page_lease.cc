@@ -45,6 +45,12 @@ PageRanges PageLease::get_held_pages() const {
   return pages;
 }
 
+Timestamp PageLease::get_loss_timestamp(PageRange pages) const {
+  const bool is_intact = contains(to_page_ranges(losses_.intact_bounds()), pages);
+  const bool is_unsuspected = contains(to_page_ranges(losses_.unsuspected_bounds()), pages);
+  return std::max({is_intact ? 0 : losses_.lost_at(), is_unsuspected ? 0 : losses_.suspected_at(), lost_at_});
+}
+
 bool PageLease::is_pinned(PageRange pages) const {
   return std::ranges::any_of(pins_, [&](const PinnedRange& pin) { return contains(pin.pages, pages); });
 }

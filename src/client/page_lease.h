@@ -79,10 +79,8 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   [[nodiscard]] bool is_writable() const { return lease_.is_writable(); }
   // 0 without a lease.
   [[nodiscard]] Timestamp get_start_timestamp() const { return started_at_; }
-  // Of the latest loss of stores that a read has seen or a writeback has caused, or 0.
-  [[nodiscard]] Timestamp get_loss_timestamp() const {
-    return std::max({losses_.lost_at(), losses_.suspected_at(), lost_at_});
-  }
+  // Of the latest possible loss of stores to `pages` that a read has seen or a writeback has caused, or 0.
+  [[nodiscard]] Timestamp get_loss_timestamp(PageRange pages) const;
   // Call it before the FileCache's removal of the pages returns.
   void record_failed_writeback() { lost_at_ = std::max(lost_at_, lease_.changed_at()); }
   [[nodiscard]] PageRanges get_held_pages() const;

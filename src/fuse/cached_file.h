@@ -346,9 +346,9 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // removal then skips them, and the timeout doubles.
   Task<Result<Bytes>> read_filled_pages(Request& request, OpenFile& file, PageRange pages,
                                         Duration& removal_timeout);
-  // Fails if this mount has shared pages or locks with a holder whose stores were lost since. Call it after
-  // the read of each fill.
-  Status check_lost_stores();
+  // Fails if this mount has shared pages or locks with a holder whose stores to `pages` may have been lost
+  // since. Call it after the read of each fill. The kernel repeats a failed read-ahead page by page.
+  Status check_lost_stores(PageRange pages);
 
   KernelAccess kernel_;
   Client& client_;

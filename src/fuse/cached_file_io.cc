@@ -145,15 +145,15 @@ Task<Result<Bytes>> CachedFile::read_filled_pages(Request& request, OpenFile& fi
   co_return ErrorCode::kStaleDataEpoch;
 }
 
-Status CachedFile::check_lost_stores() {
+Status CachedFile::check_lost_stores(PageRange pages) {
   const Timestamp locked_since = locks_ != nullptr ? locks_->get_locked_since() : 0;
   for (const Timestamp timestamp : {lease_->get_start_timestamp(), locked_since}) {
     if (timestamp != 0) shared_since_ = std::min(shared_since_, timestamp);
   }
-  if (lease_->get_loss_timestamp() < shared_since_) return {};
+  if (lease_->get_loss_timestamp(pages) < shared_since_) return {};
   return make_error(ErrorCode::kIo,
-                    "stores to a shared mapping of inode {} may be lost; page faults fail until the file is "
-                    "closed on this mount",
+                    "stores to a shared mapping of inode {} may be lost; page faults fail on the affected "
+                    "pages until the file is closed on this mount",
                     inode_id_);
 }
 
@@ -208,7 +208,7 @@ Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bo
     co_await wait_for_pass(/*may_block_removal=*/true);
   }
   SHOAL_CO_ASSIGN(Bytes content, co_await read_filled_pages(request, file, pages, removal_timeout));
-  SHOAL_CO_TRY(check_lost_stores());
+  SHOAL_CO_TRY(check_lost_stores(pages));
   if (locks_ != nullptr) SHOAL_CO_TRY(co_await locks_->check_locks());
   // The watchdog may have skipped these pages.
   if (kernel_.loop.now() - kPreparationDelay >= kernel_file_.get_expiry_time())

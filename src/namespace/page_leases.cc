@@ -9,6 +9,9 @@
 namespace shoal {
 namespace {
 
+// The bounds of intact pages are part of every reply with the file's attributes.
+constexpr std::size_t kMaxIntactRangeCount = 32;
+
 Error make_fence_error(InodeId inode_id) {
   return make_error(ErrorCode::kLockExpired,
                     "the page lease on inode {} expired, and another client used its pages", inode_id);
@@ -28,23 +31,46 @@ pb::PageLeaseLosses& update_losses(pb::Inode& inode) {
   return losses;
 }
 
+// Omits the shortest ranges beyond kMaxIntactRangeCount, which then count as lost.
+PageBounds to_intact_bounds(PageRanges pages) {
+  const auto get_length = [](const PageRange& range) { return length(range); };
+  while (pages.iterative_size() > kMaxIntactRangeCount)
+    pages.erase(std::ranges::min_element(pages, {}, get_length));
+  return to_page_bounds(pages);
+}
+
+// Adds a loss that cannot be withdrawn, of every page except `intact_pages`.
+void add_loss(pb::PageLeaseLosses& losses, Timestamp lost_at, PageRanges intact_pages) {
+  if (losses.lost_at() != 0) intact_pages &= to_page_ranges(losses.intact_bounds());
+  losses.set_lost_at(std::max(losses.lost_at(), lost_at));
+  *losses.mutable_intact_bounds() = to_intact_bounds(std::move(intact_pages));
+}
+
 // Call it before the leases change.
 void record_losses(pb::Inode& inode, const pb::ChangePageLease& request) {
   for (const std::uint64_t lease_id : request.fenced_lease_ids()) {
     pb::PageLeaseLosses& losses = update_losses(inode);
     const pb::PageLease* fenced = find_page_lease(inode, lease_id);
     if (fenced == nullptr || !fenced->is_writable() || fenced->bounds().empty()) continue;
-    losses.set_lost_at(std::max(losses.lost_at(), losses.suspected_at()));
+    if (losses.suspected_at() != 0)
+      add_loss(losses, losses.suspected_at(), to_page_ranges(losses.unsuspected_bounds()));
     losses.set_suspected_at(fenced->changed_at());
+    *losses.mutable_unsuspected_bounds() =
+        to_intact_bounds(PageRanges(get_pages(0)) - to_page_ranges(fenced->bounds()));
     inode.set_suspected_lease_id(lease_id);
   }
   if (const pb::PageLease* lease = find_page_lease(inode, request.lease_id())) {
     const Timestamp lost_at = std::min(request.lost_at(), lease->changed_at());
-    if (lease->is_writable() && lost_at > inode.attributes().page_lease_losses().lost_at())
-      update_losses(inode).set_lost_at(lost_at);
+    const pb::PageLeaseLosses& recorded = inode.attributes().page_lease_losses();
+    // The request does not say which pages the failed writeback had.
+    if (lease->is_writable() && lost_at != 0 &&
+        (lost_at > recorded.lost_at() || !recorded.intact_bounds().empty()))
+      add_loss(update_losses(inode), lost_at, /*intact_pages=*/{});
   } else if (request.action() == pb::ChangePageLease::END && request.lost_at() == 0 &&
              request.lease_id() != 0 && request.lease_id() == inode.suspected_lease_id()) {
-    update_losses(inode).clear_suspected_at();
+    pb::PageLeaseLosses& losses = update_losses(inode);
+    losses.clear_suspected_at();
+    losses.clear_unsuspected_bounds();
     inode.clear_suspected_lease_id();
   }
 }

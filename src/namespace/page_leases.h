@@ -7,7 +7,7 @@
 // ended.
 //
 // The attributes record each fence and each loss of stores. A session whose lease started by the timestamp of
-// a loss has shared the pages with the holder that lost them.
+// a loss has shared the pages with the holder that lost them. A fence affects only the pages of its lease.
 #pragma once
 
 #include "namespace/set_state.h"

@@ -479,7 +479,7 @@ void run_store_loss_after_fence(Simulation& simulation) {
   ModelCache& successor = ModelCache::create(test_bed.connect_client("successor"), inode_id);
   const auto has_shared_loss = [&](ModelCache& cache) {
     expect_value(simulation.run_task(cache.get_file().read(0, 1)), "read");
-    return cache.get_lease().get_loss_timestamp() >= cache.get_lease().get_start_timestamp();
+    return cache.get_lease().get_loss_timestamp(get_pages(0, 1)) >= cache.get_lease().get_start_timestamp();
   };
   expect_value(simulation.run_task(survivor.increment_byte(0)), "first store");
   expect_value(simulation.run_task(holder.increment_byte(0)), "second store");
@@ -493,6 +493,49 @@ void run_store_loss_after_fence(Simulation& simulation) {
   simulation.run_for(30s);
   expect_true(has_shared_loss(survivor) == loses_store,
               "wrong loss after the holder's return: loses_store={}", loses_store);
+}
+
+// Fences affect the pages of their leases and no others. A failed writeback affects every page.
+void run_pages_of_fenced_leases(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = create_sparse_file(test_bed);
+  const auto start_holder = [&](const std::string& name, std::uint64_t page_index) -> ModelCache& {
+    ModelCache& cache = ModelCache::create(test_bed.connect_client(name), inode_id);
+    expect_value(simulation.run_task(cache.increment_byte(page_index * kLeasedPageSize)), "first store");
+    return cache;
+  };
+  ModelCache& survivor = start_holder("survivor", 0);
+  const auto is_page_lost = [&](std::uint64_t page_index) {
+    const PageRange page = get_pages(page_index * kLeasedPageSize, 1);
+    expect_value(simulation.run_task(survivor.get_file().read(page.lower(), 1)), "read");
+    return survivor.get_lease().get_loss_timestamp(page) >= survivor.get_lease().get_start_timestamp();
+  };
+  ModelCache& writer = start_holder("writer", 1);
+  // This lease has more ranges than the record of a loss.
+  constexpr std::uint64_t kPageCount = 100;
+  ModelCache& scattered = start_holder("scattered", 6);
+  for (std::uint64_t index = 8; index < kPageCount; index += 2)
+    expect_value(simulation.run_task(scattered.increment_byte(index * kLeasedPageSize)), "store");
+  for (std::uint64_t index = 2; index < 5; ++index) {
+    const std::string name = fmt::format("holder-{}", index);
+    start_holder(name, index);
+    simulation.get_network().isolate(name);
+    expect_true(is_page_lost(index), "the fenced lease's page is not lost: index={}", index);
+  }
+  move_file_authority(test_bed, inode_id);
+  for (const std::uint64_t index : {2, 3, 4})
+    expect_true(is_page_lost(index), "a later fence has removed a loss: index={}", index);
+  expect_true(!is_page_lost(0) && !is_page_lost(5), "a page that no fenced lease held is lost");
+  writer.get_lease().record_failed_writeback();
+  expect_true(is_page_lost(1), "the page of a failed writeback is not lost");
+  const Timestamp earlier_loss_timestamp = survivor.get_lease().get_loss_timestamp(get_pages(0));
+  expect_value(simulation.run_task(scattered.increment_byte(kPageCount * kLeasedPageSize)), "last store");
+  simulation.get_network().isolate("scattered");
+  for (std::uint64_t index = 6; index <= kPageCount; index += 2) {
+    const PageRange page = get_pages(index * kLeasedPageSize, 1);
+    expect_true(is_page_lost(index) && survivor.get_lease().get_loss_timestamp(page) > earlier_loss_timestamp,
+                "the last fence has omitted a page of its lease: index={}", index);
+  }
 }
 
 // A change that is sent under a fenced lease takes effect once, under a new one.
@@ -630,6 +673,7 @@ const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
                                    {"conditional-appends", run_conditional_appends},
                                    {"contended-pages", run_contended_pages},
                                    {"store-loss-after-fence", run_store_loss_after_fence},
+                                   {"pages-of-fenced-leases", run_pages_of_fenced_leases},
                                    {"change-under-fenced-lease", run_change_under_fenced_lease},
                                    {"cut-off-mapper", run_cut_off_mapper}};
 
