@@ -8,6 +8,9 @@ After lost stores each read fails at once, and the mount logged 49 MB in 5 s.
 **Cause.** In Linux 6.12, `filemap_fault` discards the read's error and returns `VM_FAULT_RETRY` if it has released the `mmap_lock`. A page fault then retries with
 `FAULT_FLAG_TRIED` and keeps the lock. `__mm_populate` instead starts again without that flag. `mlock` uses the same loop, and was not tested.
 
-**Not fixed.** No error reply ends the loop, and a successful one would cache wrong content. The mount could limit the rate of its log, which was not built.
+**Not fixed.** No error reply ends the loop, and a successful one would cache wrong content. A smaller size would end it, and give other callers wrong answers.
+A signal from the mount would also hit callers whose read-ahead has failed.
 
-**Test.** `caches/dead-host-kills-users-of-mapping.populate`, an expected failure.
+**Fixed: the log.** The mount logs the same failure of the same thread once in 10 s.
+
+**Test.** `caches/dead-host-kills-users-of-mapping.populate`, an expected failure. It fails if the log has over 100 such messages; it had 93,075.

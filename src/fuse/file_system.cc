@@ -86,12 +86,18 @@ bool FileSystem::is_own_request(const Request& request) const {
   return kernel_.has_running_calls() && KernelCaller::is_own_thread(request.get_thread_id());
 }
 
+// For MAP_POPULATE and mlock, the kernel repeats a failed READ without a limit or a delay.
+void FileSystem::log_failure(const Request& request, const Error& error) {
+  constexpr Duration kRepeatPeriod = 10s;
+  if (logged_failures_.empty()) failure_log_timer_.start(kRepeatPeriod, [this] { logged_failures_.clear(); });
+  const auto [message, is_new] = logged_failures_.insert(
+      fmt::format("request of thread {} failed: {}", request.get_thread_id(), error.to_string()));
+  if (is_new) loop_.get_logger().error("{}", *message);
+}
+
 void FileSystem::finish_request(Request& request, const Status& status) {
   const int error_number = to_errno(status.code());
-  if (error_number == EIO || error_number == ETIMEDOUT) {
-    loop_.get_logger().error("request of thread {} failed: {}", request.get_thread_id(),
-                             status.error().to_string());
-  }
+  if (error_number == EIO || error_number == ETIMEDOUT) log_failure(request, status.error());
   if (error_number == ESTALE) mover_.record_stale_reply(request.get_thread_id());
   request.send_reply(fuse_reply_err, error_number);
   operation_finished_.notify_all();

@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "client/client.h"
@@ -210,6 +211,9 @@ class FileSystem {
   Task<Status> clear_privilege_bits(const Caller& caller, const OpenInode& inode);
   Task<> close_file_handle(std::uint64_t handle_id);
 
+  // Omits a message that it has logged recently.
+  void log_failure(const Request& request, const Error& error);
+
   Task<Status> write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id);
   Task<Status> save_all_writes();
 
@@ -236,6 +240,8 @@ class FileSystem {
   bool is_closing_ = false;
   SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); },
                             [this] { return files_.has_writable_handles(); }};
+  std::set<std::string> logged_failures_;  // Since failure_log_timer_ was started.
+  Timer failure_log_timer_{loop_};
   Notifier operation_finished_;
   TaskScope tasks_;
 };

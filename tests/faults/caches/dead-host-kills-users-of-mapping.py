@@ -1,6 +1,7 @@
 """A mount is killed after it has synced its store to a shared mapping. Another mount's mapping must stay usable.
 
-With --populate, a later mmap with MAP_POPULATE must return. With --control, the mount is not killed.
+With --populate, a later mmap with MAP_POPULATE must return, and the mount must not log each repetition of a read.
+With --control, the mount is not killed.
 """
 # Properties: seconds=20 timeout=170 variant=populate
 import mmap
@@ -35,7 +36,10 @@ def check_survivor():
     if not IS_CONTROL:
         os.kill(mounts[0].process_id, signal.SIGKILL)
     violation = check_load(survivor, 0, 1)
-    return check_populate(mounts[1].path + "/file") if "--populate" in sys.argv else violation
+    if "--populate" in sys.argv:
+        violation = check_populate(mounts[1].path + "/file")
+    message_count = mounts[1].read_log().count("request of thread")
+    return f"the mount logged {message_count} failed requests" if message_count > 100 else violation
 
 
 run_test(check_survivor)
