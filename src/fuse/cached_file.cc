@@ -3,6 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include "fuse/thread_status.h"
+
 namespace shoal {
 namespace {
 
@@ -103,10 +105,22 @@ void CachedFile::add_attributes(const Attributes& attributes) {
   request_synchronization();
 }
 
+void CachedFile::repeat_failed_lowering() {
+  // Repetitions would starve a READ beyond size_, which may be what blocks them. It makes its own attempt.
+  if (has_lowering_failed_ && !is_unreachable_ && !is_kernel_size_greater_ &&
+      !intersects(get_locked_pages(), get_kernel_pages(size_)))
+    request_lowering();
+}
+
 Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attributes) {
   const bool is_lowering = is_lowering_thread(thread_id);
   lowering_replies_.record_request(thread_id);
   if (thread_id != 0 && thread_id == truncating_thread_id_) confirm_truncation();
+  // LoweringReplies may never confirm the reply to such a caller, so an own thread should lower the size.
+  const bool is_invisible = !is_visible_in_proc(thread_id) && !KernelCaller::is_own_thread(thread_id);
+  if (is_invisible) repeat_failed_lowering();
+  const bool was_lowering_pending = is_kernel_size_greater_;
+  const std::uint64_t lowering_request_count = lowering_request_count_;
   if (!is_lowering && (finished_synchronization_count_ == requested_synchronization_count_ ||
                        !KernelCaller::is_own_thread(thread_id))) {
     add_attributes(attributes);
@@ -120,7 +134,13 @@ Task<Attributes> CachedFile::prepare_reply(pid_t thread_id, Attributes attribute
   const bool keeps_leased_pages = attributes.has_writable_pages && allows_writable_mapping() &&
                                   !has_lowering_failed_ && !is_lowering &&
                                   !KernelCaller::is_own_thread(thread_id);
-  if (may_follow_late_raise || keeps_leased_pages || is_raise_pending() || kernel_file_.has_size_expired() ||
+  // The kernel has discarded the replies of a lowering since this request, and normally discards this one
+  // too.
+  const bool follows_discarded_replies =
+      is_invisible && has_lowering_failed_ && !is_unreachable_ &&
+      (was_lowering_pending || lowering_request_count != lowering_request_count_);
+  if (may_follow_late_raise || keeps_leased_pages || follows_discarded_replies || is_raise_pending() ||
+      kernel_file_.has_size_expired() ||
       (is_lowering ? is_extending_file() || is_truncating_file() : is_kernel_size_greater_)) {
     // The kernel then discards the reply, as it would if the pending change of its size came first.
     kernel_.caller.invalidate_attributes(inode_id_);

@@ -294,6 +294,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   // True while the caller of an answered request may still set the kernel's size above size_.
   [[nodiscard]] bool may_raise_late() const;
   void request_lowering();
+  void repeat_failed_lowering();
   // Waits for the changes that defer the lowering, if there are any, and then for a pass.
   Task<> finish_deferred_lowering();
   void record_attributes(const Attributes& attributes);

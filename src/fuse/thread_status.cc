@@ -93,7 +93,8 @@ bool is_uninterruptible(pid_t thread_id) { return read_thread_state(thread_id) =
 
 bool has_applied_reply(pid_t thread_id) {
   if (const std::optional<char> state = read_thread_state(thread_id)) return state != 'R' && state != 'D';
-  return is_visible_in_proc(thread_id) && ::kill(thread_id, 0) != 0 && errno == ESRCH;
+  // Unlike /proc, kill always takes the ids of this process's PID namespace.
+  return thread_id > 0 && ::kill(thread_id, 0) != 0 && errno == ESRCH;
 }
 
 bool has_fatal_signal(pid_t thread_id) {

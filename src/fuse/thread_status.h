@@ -23,7 +23,7 @@ bool has_fatal_signal(pid_t thread_id);
 bool is_runnable(pid_t thread_id);
 bool is_uninterruptible(pid_t thread_id);
 // For a thread that a reply has woken. True if it sleeps interruptibly, is stopped or has ended, none of
-// which is possible while it applies attributes.
+// which is possible while it applies attributes. An end is also detected without /proc, except for id 0.
 bool has_applied_reply(pid_t thread_id);
 
 struct SystemCall;
