@@ -15,6 +15,4 @@ Since it now removes entries, it applies only to the slots that were fetched, an
 
 **Cost.** A revived set also queries the home before the first read of a wide directory to which it last attached before its revival.
 
-**Open, from reading.** A revived set that hands off slots while the attempt whose copy it lost is still running does not restore them. The attempt must outlast the revival.
-
 **Tests.** `durability/second-widening-is-not-restored`, and the scenario `revival-with-aborted-copy`.

@@ -4,6 +4,28 @@
 #include "namespace/wide_directories.h"
 
 namespace shoal {
+namespace {
+
+// Returns once the attempt that `widening` shows as running, if any, has finished or was aborted.
+Task<Status> wait_for_attempt_end(LeaderContext& context, InodeId directory_id,
+                                  const pb::Widening& widening) {
+  if (widening.is_suspended()) co_return {};
+  pb::SetRequest request;
+  request.mutable_fetch_directory()->set_directory_id(directory_id);
+  Backoff backoff(context.loop, 1ms, 200ms);
+  while (true) {
+    const SetReply reply = co_await context.router.call_slot(get_slot(directory_id), request);
+    if (reply.get_code() == ErrorCode::kNotFound) co_return {};
+    SHOAL_CO_TRY(reply.get_status());
+    if (!reply.response.has_widening_attempt_index() ||
+        reply.response.widening_attempt_index() != widening.attempt_index()) {
+      co_return {};
+    }
+    co_await backoff.wait();
+  }
+}
+
+}  // namespace
 
 Task<Status> restore_entries(LeaderContext& context, InodeId directory_id) {
   if (context.log.get_revival_version() == 0) co_return {};
@@ -55,8 +77,13 @@ Task<Status> restore_all_entries(LeaderContext& context) {
     }
     for (const SetReply& reply : replies) {
       for (const pb::Record& record : reply.response.records()) {
-        if (record.key() < page_end && record.key().size() == 1 + sizeof(InodeId))
-          SHOAL_CO_TRY(co_await restore_entries(context, read_big_endian<InodeId>(record.key(), 1)));
+        if (record.key() >= page_end || record.key().size() != 1 + sizeof(InodeId)) continue;
+        const auto directory_id = read_big_endian<InodeId>(record.key(), 1);
+        pb::Widening widening;
+        if (!widening.ParseFromString(record.value())) co_return ErrorCode::kInvalidArgument;
+        // A running attempt may have counted the copy that the revival lost. Every later one copies again.
+        SHOAL_CO_TRY(co_await wait_for_attempt_end(context, directory_id, widening));
+        SHOAL_CO_TRY(co_await restore_entries(context, directory_id));
       }
     }
     scan.set_begin(page_end);
