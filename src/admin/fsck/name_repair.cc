@@ -25,6 +25,20 @@ pb::Step make_add_link(const MisnamedInode& inode) {
   return step;
 }
 
+pb::Step make_set_parent(InodeId directory_id, InodeId parent_id) {
+  pb::Step step;
+  step.mutable_set_parent()->set_directory_id(directory_id);
+  step.mutable_set_parent()->set_parent_id(parent_id);
+  step.mutable_set_parent()->set_recalls_permissions(true);
+  return step;
+}
+
+pb::Step make_checked_removal(pb::EntryName name, InodeId inode_id) {
+  pb::Step step = make_remove_entry(std::move(name), pb::Step::RemoveEntry::PURPOSE_RENAME);
+  step.mutable_remove_entry()->set_checked_inode_id(inode_id);
+  return step;
+}
+
 // Prepares `step`, which locks the inode. Fails with kStaleHandle if the inode has changed since its check.
 Task<Status> lock_unchanged_inode(Transaction& transaction, pb::Step step, const MisnamedInode& inode) {
   SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
@@ -147,7 +161,12 @@ class NameRepair {
       }
     }
     // A cycle of parent ids is a cycle of names only once each directory's name is in its parent.
-    if (has_repaired_) co_return {};
+    if (has_repaired_ || report.cyclic_directory_ids.empty()) co_return {};
+    if (!naming_directory_ids_.empty() || !report.is_complete() ||
+        report.misnamed_inodes.size() == FsckReport::kMaxMisnamedInodeCount) {
+      has_deferred_work_ = true;
+      co_return {};
+    }
     for (const InodeId directory_id : report.cyclic_directory_ids)
       SHOAL_CO_TRY(ignore_concurrent_change(co_await break_cycle(directory_id)));
     co_return {};
@@ -230,11 +249,8 @@ class NameRepair {
     SHOAL_CO_ASSIGN(const Location kept, co_await choose_kept_name(inode, locations));
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
-      pb::Step set_parent;
-      set_parent.mutable_set_parent()->set_directory_id(inode.inode_id);
-      set_parent.mutable_set_parent()->set_parent_id(kept.directory_id);
-      set_parent.mutable_set_parent()->set_recalls_permissions(true);
-      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, std::move(set_parent), inode));
+      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction,
+                                                 make_set_parent(inode.inode_id, kept.directory_id), inode));
       // Neither a move nor another repair need advance the change time. From here on, the lock excludes both.
       if (!inode.names.empty()) {
         SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(session_, kept));
@@ -244,8 +260,7 @@ class NameRepair {
         if (location == kept && !inode.names.empty()) continue;
         const pb::EntryName name = session_.make_entry_name(location);
         pb::Step step = location == kept ? make_insert_entry(name, inode.inode_id, S_IFDIR)
-                                         : make_remove_entry(name, pb::Step::RemoveEntry::PURPOSE_RENAME);
-        if (step.has_remove_entry()) step.mutable_remove_entry()->set_checked_inode_id(inode.inode_id);
+                                         : make_checked_removal(name, inode.inode_id);
         SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
       }
       co_return co_await transaction.commit({});
@@ -262,6 +277,43 @@ class NameRepair {
     co_return {};
   }
 
+  // Locks the parent ids from `parent_id` up to `directory_id`. Fails with kStaleHandle unless they lead
+  // there, and the check has seen all names of each of these directories.
+  Task<Status> lock_cycle(Transaction& transaction, InodeId directory_id, InodeId parent_id) {
+    std::set<InodeId> member_ids{directory_id};
+    while (parent_id != directory_id) {
+      if (parent_id == kRootInodeId || !member_ids.insert(parent_id).second)
+        co_return ErrorCode::kStaleHandle;
+      pb::Step step;
+      step.set_hold_parent(parent_id);
+      SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
+      parent_id = transaction.get_outcome().attributes().directory().parent_id();
+    }
+    if (std::ranges::all_of(member_ids, [this](InodeId id) { return has_exact_names(id); })) co_return {};
+    has_deferred_work_ = true;
+    co_return ErrorCode::kStaleHandle;
+  }
+
+  // Moves the directory from `source` to /lost+found, if it is still its own ancestor at the commit.
+  Task<Status> move_cyclic_directory(InodeId directory_id, const Location& source) {
+    SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(directory_id, 1));
+    const Location& destination = locations.front();
+    const auto plan = [&](Transaction& transaction) -> Task<Status> {
+      transaction.set_decision_slot(get_slot(directory_id));
+      SHOAL_CO_TRY(co_await transaction.prepare(make_set_parent(directory_id, destination.directory_id)));
+      SHOAL_CO_TRY(co_await lock_cycle(transaction, directory_id, source.directory_id));
+      SHOAL_CO_TRY(
+          co_await transaction.prepare(make_checked_removal(session_.make_entry_name(source), directory_id)));
+      SHOAL_CO_TRY(co_await transaction.prepare(
+          make_insert_entry(session_.make_entry_name(destination), directory_id, S_IFDIR)));
+      co_return co_await transaction.commit({});
+    };
+    SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
+    co_await announce_directory_move(session_, directory_id, destination);
+    record_new_name(directory_id, destination);
+    co_return {};
+  }
+
   Task<Status> break_cycle(InodeId directory_id) {
     SHOAL_CO_ASSIGN(const Attributes directory, co_await client_.get_attributes(directory_id));
     SHOAL_CO_ASSIGN(const InodeId lost_and_found_id, co_await open_lost_and_found());
@@ -273,11 +325,7 @@ class NameRepair {
       const auto entry = std::ranges::find(entries, directory_id, &DirectoryEntry::inode_id);
       if (entry == entries.end()) continue;
       const Location source{directory.parent_id, entry->name};
-      SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(directory_id, 1));
-      SHOAL_CO_TRY(co_await client_.rename(source, locations.front(), RenameMode::kNoReplace,
-                                           {.source = directory_id, .destination = {}}));
-      record_new_name(directory_id, locations.front());
-      co_return {};
+      co_return co_await move_cyclic_directory(directory_id, source);
     }
   }
 
