@@ -25,4 +25,3 @@ New fields in the layout, the set's counters and `Step`, and one request to the 
 **Changed tests.** After a revival, the simulator's final check runs a repair before it requires all space to be free. The variant now removes the name through a mount, and reads the other before the repair.
 
 **Open.** A set that has not learned of the revival still frees the file: `durability/isolated-set-misses-revival` is expected to fail. It cannot tell that case from an outage of the store, during which it must free files.
-From reading: a set that has issued over 2^35 ids for each revival takes its later files for new ones.

@@ -12,4 +12,5 @@
 
 **Test.** `PlanningTest.PublishesARevivalUnderAnEarlierReleaseOnce`. The original script needs the programs of both releases, so it is not in the suite. It failed before the fix and passed after it.
 
-**Limits,** from reading. The record of a set that was drained since has no revival. A set that an earlier release revived 8 or more times takes its later files for new ones.
+**Limits,** from reading. The record of a set that was drained since has no revival.
+Its only trace is a skip of 2^32 in the id counters, which equals ordinary use. Counting that was rejected by reasoning: a volume that was never revived would stop freeing space.

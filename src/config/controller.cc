@@ -225,7 +225,7 @@ Task<Status> Controller::run_pass() {
   }
   updater_.refresh_usage();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
-    plan_uncounted_revival(configuration_, change);
+    plan_uncounted_revival(monitor_, change);
     plan_set_repairs(monitor_, options_.replacement_delay, change);
     return Status();
   }));

@@ -7,6 +7,7 @@
 
 #include "common/escape.h"
 #include "config/set_formation.h"
+#include "layout/revivals.h"
 #include "raft/ballot.h"
 
 namespace shoal {
@@ -186,11 +187,16 @@ Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& reque
                     set->id());
 }
 
-void plan_uncounted_revival(const Configuration& configuration, pb::ConfigurationChange& change) {
+void plan_uncounted_revival(const ServerMonitor& monitor, pb::ConfigurationChange& change) {
+  const Configuration& configuration = monitor.get_configuration();
   const auto was_revived = [](const auto& set) { return set.second.revival().version() != 0; };
-  if (configuration.get_layout().get_revival_count() == 0 &&
-      std::ranges::any_of(configuration.get_sets(), was_revived))
-    change.mutable_layout()->set_revival_count(1);
+  std::uint64_t revival_count = std::ranges::any_of(configuration.get_sets(), was_revived) ? 1 : 0;
+  for (const auto& [name, report] : monitor.get_reports()) {
+    if (report.heartbeat.volume_id() == configuration.get_volume().id())
+      revival_count = std::max(revival_count, std::min(report.heartbeat.revival_count(), kMaxRevivalCount));
+  }
+  if (revival_count > configuration.get_layout().get_revival_count())
+    change.mutable_layout()->set_revival_count(revival_count);
 }
 
 Status plan_repair_record(const Configuration& configuration, std::uint64_t revival_count,

@@ -11,8 +11,9 @@ namespace shoal {
 Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& request, bool is_dry_run,
                         pb::ConfigurationChange& change);
 
-// Counts the revivals under an earlier release, which kept no count, as revival 1.
-void plan_uncounted_revival(const Configuration& configuration, pb::ConfigurationChange& change);
+// Counts the revivals under an earlier release, which kept no count, as revival 1. Also adopts the greater
+// count of a set whose id counter was beyond the id range of the last revival.
+void plan_uncounted_revival(const ServerMonitor& monitor, pb::ConfigurationChange& change);
 
 // Records that a repair has verified the link counts of the files that predate revival `revival_count`.
 Status plan_repair_record(const Configuration& configuration, std::uint64_t revival_count,

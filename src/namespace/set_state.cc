@@ -100,11 +100,16 @@ void SetState::record_revivals(const pb::SetCommand& command) {
     }
   }
   // The lost history may itself have skipped ids, or have acquired the counter of another revived set.
-  if (command.revival_count() > counters_.revival_count()) {
-    counters_.set_revival_count(command.revival_count());
-    counters_.set_revival_count_changed_at(get_clock());
-    counters_.set_last_id(std::max(counters_.last_id(), command.revival_count() * kIdCountPerRevival));
-  }
+  raise_revival_count(command.revival_count());
+}
+
+void SetState::raise_revival_count(std::uint64_t revival_count) {
+  if (revival_count <= counters_.revival_count()) return;
+  // predates_revival must hold for every id that was issued so far.
+  const std::uint64_t min_count = counters_.last_id() / kIdCountPerRevival + 1;
+  counters_.set_revival_count(std::max(revival_count, std::min(min_count, kMaxRevivalCount)));
+  counters_.set_revival_count_changed_at(get_clock());
+  counters_.set_last_id(std::max(counters_.last_id(), counters_.revival_count() * kIdCountPerRevival));
 }
 
 void SetState::record_link_change(InodeId inode_id) {
@@ -122,6 +127,8 @@ void SetState::finish_command() {
 void SetState::raise_counters(const pb::SetCounters& counters) {
   counters_.set_clock(std::max(counters_.clock(), counters.clock()));
   counters_.set_retry_floor(std::max(counters_.retry_floor(), counters.retry_floor()));
+  // Otherwise, a revival that only the source has seen would get a second number for the source's new ids.
+  raise_revival_count(std::min(counters.revival_count(), counters.last_id() / kIdCountPerRevival));
   if (is_enforced(SafetyRule::kMoveIdCounter)) {
     counters_.set_last_id(std::max(counters_.last_id(), counters.last_id()));
   }

@@ -90,6 +90,7 @@ class SetState {
   GenerationCache<std::string, pb::ListingPage> recent_listing_pages{4};
 
  private:
+  void raise_revival_count(std::uint64_t revival_count);
   Status save_identity();
   Status save_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch);
   Status load_slot_records();

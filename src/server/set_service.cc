@@ -115,6 +115,7 @@ class ReplicaSetService final : public SetService {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
     SetStatistics statistics{
         .outgoing_move_epoch = outgoing ? outgoing->move().epoch() : 0,
+        .revival_count = machine_.get_state().get_counters().revival_count(),
         .stale_layout_count = stale_layout_count_,
         .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
     for (const auto& [field_number, count] : request_counts_) {

@@ -15,7 +15,8 @@
 namespace shoal {
 
 struct SetStatistics {
-  std::uint64_t outgoing_move_epoch = 0;                // 0 without an outgoing move.
+  std::uint64_t outgoing_move_epoch = 0;  // 0 without an outgoing move.
+  std::uint64_t revival_count = 0;
   std::map<std::string, std::uint64_t> request_counts;  // By operation name.
   OperationLatencies request_latencies;
   std::uint64_t stale_layout_count = 0;

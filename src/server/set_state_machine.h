@@ -25,6 +25,7 @@ class SetStateMachine {
              pb::SetResponse& response);
 
   SetState& get_state() { return state_; }
+  [[nodiscard]] const SetState& get_state() const { return state_; }
   [[nodiscard]] const MoveState& get_moves() const { return moves_; }
 
  private:

@@ -99,8 +99,9 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
     heartbeat.set_set_instance_id(assigned.instance_id());
   }
   heartbeat.set_layout_version(layout_.get_version());
-  heartbeat.set_config_version(
-      std::max(callbacks_.get_assignment_version(), set_host_.get_statistics().outgoing_move_epoch));
+  const SetStatistics statistics = set_host_.get_statistics();
+  heartbeat.set_config_version(std::max(callbacks_.get_assignment_version(), statistics.outgoing_move_epoch));
+  heartbeat.set_revival_count(statistics.revival_count);
   heartbeat.set_stored_bytes(engine_->get_statistics().blob_bytes);
   heartbeat.set_index_bytes(engine_->estimate_index_bytes());
   heartbeat.set_wall_time(transport_.get_loop().get_wall_time_ns());

@@ -496,19 +496,19 @@ TEST_F(PlanningTest, OnlyTheFirstOfTwoChangesOfOneVersionApplies) {
 TEST_F(PlanningTest, PublishesARevivalUnderAnEarlierReleaseOnce) {
   create_one_set();
   pb::ConfigurationChange change = configuration_.begin_change();
-  plan_uncounted_revival(configuration_, change);
+  plan_uncounted_revival(monitor_, change);
   EXPECT_FALSE(change.has_layout());
   (*change.add_sets() = *configuration_.find_set(1)).mutable_revival()->set_version(change.version());
   ASSERT_TRUE(configuration_.apply_change(change));
 
   change = configuration_.begin_change();
-  plan_uncounted_revival(configuration_, change);
+  plan_uncounted_revival(monitor_, change);
   ASSERT_TRUE(configuration_.apply_change(change));
   EXPECT_EQ(configuration_.get_layout().get_revival_count(), 1);
   EXPECT_EQ(configuration_.get_layout().get_version(), change.version());
 
   change = configuration_.begin_change();
-  plan_uncounted_revival(configuration_, change);
+  plan_uncounted_revival(monitor_, change);
   EXPECT_FALSE(change.has_layout());
 }
 

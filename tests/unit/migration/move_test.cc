@@ -92,6 +92,16 @@ TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOn
   EXPECT_EQ(run_count, 3);
 }
 
+TEST(Move, ImportedIdCounterGivesARevivalNoSecondNumber) {
+  TestMove move;
+  const pb::SetCommand revival = parse_command("revival_count: 1 raise_clock {}");
+  move.source.apply(revival);
+  move.begin();
+  move.finish();
+  move.destination.apply(revival);
+  EXPECT_EQ(move.destination.get_state().get_counters().revival_count(), 1);
+}
+
 TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
   TestMove move;
   TestSet lost_history(1);
