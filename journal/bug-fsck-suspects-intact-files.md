@@ -7,9 +7,15 @@ as having lost data, and the manual said to remove them.
 `ContentCheck` expects each chunk to end in or after its last mapped block.
 
 **Open.** No fix in `fsck` is possible: the inode and the chunks of that file equal those of a file whose last write the survivor missed. Ignoring the last
-block would call such a loss clean. A fix needs each chunk record to keep its former end, which changes how the log is applied, and would not help
-stored files. That was not built.
+block would call such a loss clean.
+
+| Rejected by reasoning, and not built | Why |
+|---|---|
+| Each chunk record keeps its former end | It would hide a lost write to the emptied block, which is reported today. It also does not help stored files |
+| Remove the emptied block from the block map | A truncation commits at the inode, which does not know the chunk's extents. It needs a new exchange between the sets, and a block that it removes wrongly hides data from `SEEK_DATA` |
+| Skip the files that last changed before the survivor's last command | Later intact files are still reported. It would also hide the outdated chunks of a move that the revived set has adopted |
 
 The message now says that data may be lost, and the manual says to check the file. Setting an intact file's times ends the report.
 
 **Test.** `operator/fsck-suspects-intact-files`, which is expected to fail, and also checks that remedy.
+The scenario `fsck-after-lost-write-to-emptied-block` has the damaged file that a fix must still report.

@@ -13,5 +13,5 @@ Waiting for one reconciliation round before the revival was rejected, because it
 
 **Test.** `durability/restore-reuses-revival-number`, the script without the race.
 
-**Not tested.** From reading: a number that only the lost disks and the lost store knew can still be reused, and inode numbers with it.
-Also, the repair breaks a cycle of directories without the check for stable names that its other changes have.
+**Open.** A number that only the lost disks and the lost store knew is reused, and inode numbers with it: `operator/lost-revivals-reuse-inodes` is expected to fail.
+No remaining disk records how many revivals were lost, so no fixed skip suffices.

@@ -2,6 +2,8 @@
 #include "admin/fsck.h"
 #include "admin/fsck/name_repair.h"
 #include "layout/protocol_limits.h"
+#include "layout/revivals.h"
+#include "rpc/message_codec.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -105,17 +107,23 @@ class RevivalTestBed {
     return survivor;
   }
 
-  // Revives the first set from `min_set_id` on whose survivor is stopped. Starts all nodes but
-  // `stopped_nodes`, and connects a new client, as the procedure requires.
-  void revive_set(const NodeList& stopped_nodes = {}, SetId min_set_id = 1) {
+  // The first step of revive_set. Starts all nodes, and returns the request that revives the set.
+  pb::ConfigRequest erase_lost_members(SetId min_set_id) {
     const auto lost_set = lost_nodes_.extract(lost_nodes_.lower_bound(min_set_id));
     for (Node* node : lost_set.mapped()) Cluster::erase_disk(*node);
     cluster.start_all_nodes();
-    for (Node* node : stopped_nodes) node->machine.crash();
-    simulation_.run_for(10s);
     pb::ConfigRequest request;
     request.mutable_revive_set()->set_set_id(lost_set.key());
     request.mutable_revive_set()->set_accepts_data_loss(true);
+    return request;
+  }
+
+  // Revives the first set from `min_set_id` on whose survivor is stopped. Starts all nodes but
+  // `stopped_nodes`, and connects a new client, as the procedure requires.
+  void revive_set(const NodeList& stopped_nodes = {}, SetId min_set_id = 1) {
+    const pb::ConfigRequest request = erase_lost_members(min_set_id);
+    for (Node* node : stopped_nodes) node->machine.crash();
+    simulation_.run_for(10s);
     expect_value(run_task(cluster.get_admin().call(request)), "reviving a set");
     simulation_.run_for(30s);
     client = &test_bed.connect_client(fmt::format("reconnected{}", ++revival_count_)).client;
@@ -262,6 +270,39 @@ void run_revival_after_widening_and_move(Simulation& simulation) {
               "set 2 imported no slots while the directory's home was down");
   bed.cluster.start_all_nodes();
   bed.cluster.wait_until_healthy();
+  bed.expect_content(locations);
+}
+
+// Set 2 copies its share of a directory without its survivor. It is revived and drained during the same
+// attempt at widening, which waits for set 3.
+void run_handoff_during_widening_after_revival(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 3);
+  const InodeId directory_id = bed.create_directory_on_set({kRootInodeId, "wide"}, 1);
+  std::vector<Location> locations(kWideningThreshold - 2);
+  for (Location& location : locations)
+    bed.create_file(location = bed.test_bed.find_name_on_set(directory_id, 2));
+  bed.stop_survivor(2);
+  int copy_count = 0;
+  bool has_started_move = false;
+  PacketGate pulls(simulation, [&](const SetPacket& packet) {
+    if (packet.is_reply(pb::SetRequest::kPullEntries) && packet.request.set_id() != 3) ++copy_count;
+    has_started_move |= packet.is_request(pb::SetRequest::kImportBatch);
+    return packet.is_request(pb::SetRequest::kPullEntries) && packet.request.set_id() == 3;
+  });
+  bed.create_files(directory_id, "new", 2);
+  simulation.run_for(1min);  // Each abort lengthens the timeout of the next attempt.
+  copy_count = 0;
+  expect_true(simulation.run_until([&] { return copy_count == 2; }, 1min), "sets 1 and 2 copied no share");
+  const pb::ConfigRequest revival = bed.erase_lost_members(2);
+  while (!bed.run_task(bed.cluster.get_admin().call(revival))) simulation.run_for(100ms);
+  bed.expect_success(bed.cluster.drain_set(2), "draining a set");
+  expect_true(simulation.run_until([&] { return has_started_move; }, 1min), "no move started");
+  simulation.run_for(500ms);
+  pulls.release();
+  simulation.run_for(1min);
+  expect_true(copy_count == 2, "another attempt finished the widening: copy_count={}", copy_count);
+  bed.cluster.wait_until_healthy();
+  bed.client = &bed.test_bed.connect_client("reader").client;
   bed.expect_content(locations);
 }
 
@@ -572,6 +613,32 @@ void run_fsck_after_lost_content(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// A truncation removes all bytes of a block that stays in the block map. The survivor misses the next write
+// to that block, so its chunk equals that of an intact file without this write.
+void run_fsck_after_lost_write_to_emptied_block(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const Location location{bed.create_directory_on_set({kRootInodeId, "intact"}, 1), "file"};
+  const InodeId inode_id = bed.create_file(location);
+  ChunkIndex index = 1;
+  while (bed.test_bed.find_owner(get_chunk_slot(inode_id, index)) != 2) ++index;
+  const std::uint64_t offset = index * kChunkSize;
+  const Bytes content(std::string(50, 'x'));
+  {
+    const std::unique_ptr<OpenFile> file = bed.client->open_file(inode_id);
+    bed.expect_success(file->write(offset + content.size(), content), "writing a file");
+    expect_value(bed.run_task(bed.client->set_attributes(inode_id, {.size = offset + content.size()})),
+                 "truncating a file");
+    simulation.run_for(1min);
+    bed.stop_survivor(2);
+    bed.expect_success(file->write(offset, content), "writing a file");
+  }
+  bed.revive_set();
+  const std::unique_ptr<OpenFile> file = bed.client->open_file(inode_id);
+  const Bytes bytes = expect_value(bed.run_task(file->read(offset, content.size())), "reading a file");
+  expect_true(bytes.view() == std::string(content.size(), '\0'), "the revival did not lose the write");
+  expect_true(has_path(bed.check_volume(), "/intact/file"), "fsck omits the damaged file");
+}
+
 void run_removal_of_dangling_names(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
   const auto [parent, parent_id] = bed.test_bed.create_directory_on_set(1);
@@ -685,6 +752,46 @@ void run_removal_before_repair(Simulation& simulation) {
   expect_true(bed.cluster.fetch_status().warnings().empty(), "the status still has a warning");
 }
 
+// The id counter of set 2 is beyond the id ranges of 8 revivals. One of its files gets two names and one
+// link. Set 2 is revived with an odd seed, and set 1 with an even one.
+void run_revival_with_high_id_counter(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 1);
+  {
+    PacketGate handoffs(simulation, [](const SetPacket& packet) {
+      return packet.is_request(pb::SetRequest::kImportBatch) && packet.request.import_batch().has_handoff();
+    });
+    bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+    handoffs.expect_packet();
+    simulator::Packet packet = handoffs.take_packets().front();
+    pb::SetRequest request = *decode_body<pb::SetRequest>(packet.message.body);
+    request.mutable_import_batch()->mutable_handoff()->mutable_counters()->set_last_id(8 *
+                                                                                       kIdCountPerRevival);
+    packet.message.body = encode_body(request);
+    handoffs.send_packets({packet});
+  }
+  bed.cluster.wait_until_healthy();
+  const Location local{bed.create_directory_on_set({kRootInodeId, "local"}, 2), "file"};
+  const Location remote{bed.create_directory_on_set({kRootInodeId, "remote"}, 1), "file"};
+  expect_true(!predates_revival(bed.create_file(local), 8), "set 2 did not import the id counter");
+  const bool revives_owner = simulation.get_seed() % 2 == 1;
+  if (!revives_owner) bed.rename_entry(local, remote);
+  bed.stop_survivor(revives_owner ? 2 : 1);
+  bed.rename_entry(revives_owner ? local : remote, revives_owner ? remote : local);
+  simulation.run_for(10s);
+  bed.revive_set();
+
+  bed.expect_success(bed.client->unlink(local), "removing one of two names");
+  simulation.run_for(2min);
+  bed.expect_content({remote});
+  bed.run_two_repairs();
+  bed.expect_content({remote});
+  bed.expect_success(bed.client->unlink(remote), "removing the last name");
+  simulation.run_for(2min);
+  const FsckReport report = bed.check_volume();
+  expect_true(report.is_clean() && report.file_count == 0, "after the repair: fault_count={} file_count={}",
+              report.fault_count, report.file_count);
+}
+
 // Alternates the name of a file between `source` and `destination` until `is_stopped`.
 Task<Status> rename_repeatedly(Client& client, Location source, Location destination,
                                const bool& is_stopped) {
@@ -757,12 +864,70 @@ void run_repair_of_unreachable_trees(Simulation& simulation) {
   bed.look_up_inode({top_id, top_id == outer_id ? "inner" : "outer"});
 }
 
+// The revival closes a cycle of parent ids, although both directories keep their new names. The repair cannot
+// correct the parent id while an old file is being renamed, and must not move either directory.
+void run_repair_of_reachable_cycle(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId outer_id = bed.create_directory_on_set({intact_id, "outer"}, 1);
+  const InodeId inner_id = bed.create_directory_on_set({outer_id, "inner"}, 2);
+  bed.create_files(inner_id, "file", 2 * kWideningThreshold);
+  bed.create_file({intact_id, "old"});
+  bed.stop_survivor(2);
+  const Location outer = bed.test_bed.find_name_on_set(inner_id, 1);
+  bed.rename_entry({outer_id, "inner"}, {intact_id, "inner"});
+  bed.rename_entry({intact_id, "outer"}, outer);
+  simulation.run_for(10s);
+  bed.revive_set();
+  expect_true(bed.check_volume().cyclic_directory_ids.contains(outer_id), "the revival closed no cycle");
+
+  bool is_stopped = false;
+  std::vector<Task<Status>> tasks;
+  tasks.push_back(run_repair_and_stop(bed, is_stopped));
+  tasks.push_back(rename_repeatedly(*bed.client, {intact_id, "old"}, {intact_id, "renamed"}, is_stopped));
+  simulation.run_task(await_all(bed.cluster.get_admin().get_transport().get_loop(), std::move(tasks)), 1h);
+  bed.run_two_repairs();
+  expect_true(bed.look_up_inode({intact_id, "inner"}) == inner_id && bed.look_up_inode(outer) == outer_id,
+              "the repair replaced a directory");
+  bed.cluster.expect_clean_fsck();
+}
+
+// A client moves a directory out of a cycle after the repair's check, which gives the other one a path.
+void run_rename_before_cycle_repair(Simulation& simulation) {
+  RevivalTestBed bed(simulation, 2);
+  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
+  const InodeId outer_id = bed.create_directory_on_set({intact_id, "outer"}, 2);
+  const InodeId inner_id = bed.create_directory_on_set({outer_id, "inner"}, 1);
+  bed.stop_survivor(2);
+  bed.rename_entry({outer_id, "inner"}, {revived_id, "inner"});
+  bed.rename_entry({intact_id, "outer"}, {inner_id, "outer"});
+  simulation.run_for(10s);
+  bed.revive_set();
+
+  // The repair lists a directory only to find the name that it will move.
+  PacketGate listings(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kListNarrowDirectory);
+  });
+  bool is_stopped = false;
+  bed.cluster.spawn_admin_task(run_repair_and_stop(bed, is_stopped));
+  listings.expect_packet();
+  bed.rename_entry({inner_id, "outer"}, {intact_id, "outer"});
+  listings.release();
+  expect_true(simulation.run_until([&] { return is_stopped; }, 1min), "the repair did not finish");
+  expect_true(bed.look_up_inode({intact_id, "outer"}) == outer_id &&
+                  bed.look_up_inode({outer_id, "inner"}) == inner_id,
+              "the repair replaced a directory");
+  bed.cluster.expect_clean_fsck();
+}
+
 const DirectedScenarios kScenarios{
     {"revival-of-widened-home", run_revival_of_widened_home},
     {"revival-of-widened-share", run_revival_of_widened_share},
     {"revival-with-aborted-copy", run_revival_with_aborted_copy},
     {"revival-with-redirect-of-lost-handoff", run_revival_with_redirect_of_lost_handoff},
     {"revival-after-widening-and-move", run_revival_after_widening_and_move},
+    {"handoff-during-widening-after-revival", run_handoff_during_widening_after_revival},
     {"revival-of-copying-source", run_revival_of_copying_source},
     {"revival-of-former-owner", run_revival_of_former_owner},
     {"revival-after-unrecorded-handoff", run_revival_after_unrecorded_handoff},
@@ -772,14 +937,18 @@ const DirectedScenarios kScenarios{
     {"revival-of-source-and-destination", run_revival_of_source_and_destination},
     {"revival-of-waiting-source", run_revival_of_waiting_source},
     {"revival-before-recorded-import", run_revival_before_recorded_import},
+    {"revival-with-high-id-counter", run_revival_with_high_id_counter},
     {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries<false>},
     {"repeated-handoff-of-wide-entries", run_repeated_import_of_wide_entries<true>},
     {"repair-of-split-renames", run_repair_of_split_renames},
     {"removal-before-repair", run_removal_before_repair},
     {"repair-beside-renames", run_repair_beside_renames},
     {"repair-of-unreachable-trees", run_repair_of_unreachable_trees},
+    {"repair-of-reachable-cycle", run_repair_of_reachable_cycle},
+    {"rename-before-cycle-repair", run_rename_before_cycle_repair},
     {"repeated-revival", run_repeated_revival},
     {"fsck-after-lost-content", run_fsck_after_lost_content},
+    {"fsck-after-lost-write-to-emptied-block", run_fsck_after_lost_write_to_emptied_block},
     {"removal-of-dangling-names", run_removal_of_dangling_names}};
 
 }  // namespace
