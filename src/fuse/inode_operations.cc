@@ -36,6 +36,19 @@ Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& cal
   co_return ErrorCode::kInterrupted;
 }
 
+Task<Result<Attributes>> prepare_attribute_reply(FileTable& files, pid_t thread_id, bool is_own,
+                                                 Attributes attributes) {
+  files.update_permissions(attributes);
+  SHOAL_CO_ASSIGN(attributes, co_await files.prepare_reply(thread_id, attributes));
+  if (const std::shared_ptr<CachedFile> file = files.find_cache(attributes.inode_id);
+      !is_own && file && file->is_raise_pending()) {
+    // The second call waits for that raise. If a later one is pending, the kernel discards the reply.
+    SHOAL_CO_ASSIGN(const Attributes newest, co_await files.prepare_reply(thread_id, attributes));
+    if (!file->is_raise_pending()) attributes = newest;
+  }
+  co_return attributes;
+}
+
 }  // namespace
 
 // For a handle that only lets a CachedFile control the kernel's size. It has no watch, so it costs no
@@ -87,19 +100,15 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
     if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
   // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
-  Attributes sent = *attributes;
+  std::optional<std::uint64_t> handle_id;  // It stays open until the reply, so its iteration is the last.
   do {
-    if (!is_own && files_.record_closed_size(sent))
-      tasks_.spawn(close_after_truncation(files_.add_handle(node_id, sent, O_RDONLY)));
-    files_.update_permissions(sent);
-    SHOAL_CO_ASSIGN(sent, co_await files_.prepare_reply(request.get_thread_id(), sent));
-    if (const std::shared_ptr<CachedFile> file = files_.find_cache(sent.inode_id);
-        !is_own && file && file->is_raise_pending()) {
-      // The second call waits for that raise. If a later one is pending, the kernel discards the reply.
-      SHOAL_CO_ASSIGN(const Attributes newest, co_await files_.prepare_reply(request.get_thread_id(), sent));
-      if (!file->is_raise_pending()) sent = newest;
-    }
-  } while (!is_own && files_.record_closed_size(sent));  // The file was closed meanwhile.
+    if (!is_own && files_.record_closed_size(*attributes))
+      handle_id = files_.add_handle(node_id, *attributes, O_RDONLY);
+    attributes = co_await prepare_attribute_reply(files_, request.get_thread_id(), is_own, *attributes);
+  } while (attributes && !is_own &&
+           files_.record_closed_size(*attributes));  // The file was closed meanwhile.
+  if (handle_id) tasks_.spawn(close_after_truncation(*handle_id));
+  SHOAL_CO_ASSIGN(Attributes sent, std::move(attributes));
   const std::uint32_t link_count = link_counts_.get_applicable_count(node_id, sent.link_count);
   if (is_own) sent.link_count = link_count;
   if (sent.link_count != link_count) kernel_.invalidate_attributes(node_id);
