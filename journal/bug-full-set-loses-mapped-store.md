@@ -1,18 +1,31 @@
-# A full set loses stores to a mapping (open)
+# A full set lost stores to a mapping (partly fixed)
 
 Found by a model that ran the promise checker's full plan.
 
 **Symptom.** During `full-disk`, two mounts got `SIGBUS` in one file of `mapped-store`. Direct reads lacked the last unsynced stores.
 No call reported `ENOSPC` for that file, because the workload abandons a mapping after `SIGBUS` without an `msync`.
 
-**Cause.** A recall wrote the page back, and the set refused the write. The inode's `lost_at` has the time of the first `SIGBUS` and it has no `suspected_at`,
-so no holder was fenced. Other writes got `ENOSPC` within 40 ms. An overwrite needs space because the log stores a new blob, and FUSE does not tell the mount
+**Cause.** A recall wrote the page back, and the set refused the write. An overwrite needs space because the log stores a new blob, and FUSE does not tell the mount
 when a page becomes dirty. This breaks F5. `msync` reports the loss, so F6 holds.
 
-**Not fixed.** Three designs were considered, and none was built:
+**Fix.** A request says that it is a writeback, in a field that is not logged.
 
-- Admitting writeback to the reserve lets stores to holes, or to parts of large blobs, use the space that removals need.
-- Repeating the writeback blocks every client's access to the page until space returns.
-- Reserving space with each writable page lease would work, but needs replicated reservations on every chunk's set. It would also fail loads on a full set.
+- One that only overwrites stored bytes may take 1/8 of the reserve, and any other 1/16. Holes thus cannot take the overwrites' part, and neither reaches the part for removals.
+- While the reserve is in use, a chunk is compacted if that frees 4 KiB. The ordinary threshold would keep up to 1/8 of each chunk as dead bytes.
+- Overwrites wait for that space, oldest first, for as long as one of them proceeds every 10 s.
 
-**Test.** `caches/full-set-loses-mapped-store`, an expected failure that also requires `ENOSPC` from `msync`. The checker's rules are unchanged.
+**Failed attempts.** Without an order, small writebacks starved each other until the 40 s had passed. A second `SpaceWaitQueue` stopped altogether,
+because the first positions belonged to requests that were between two attempts. A defragmentation that waited among the overwrites blocked them on a small disk.
+Reserving space with each writable page lease was not built: it needs replicated reservations on every chunk's set, and would fail loads on a full set.
+
+**Cost.** On a full set, a store to one page can cause a copy of 1 MiB, and a refused overwrite takes 10 s. Stores to holes can keep 1/16 of the reserve,
+which is 1/4 of the part for longer names.
+
+**Tests.** `caches/full-set-loses-mapped-store`, its variant `hole`, and `caches/mapped-stores-exhaust-reserve`.
+
+**Open.**
+
+- Stores to holes beyond their part are lost (`caches/full-set-loses-stores-to-holes`). No finite reserve holds them all, and the mount cannot refuse a store.
+- With a member down, sustained overwrites are refused (`mapped-stores-exhaust-reserve.degraded`). From reading, its retained log keeps their garbage until only 3/8 of the reserve
+  is free. Dropping that log earlier forces a rebuild, and was not attempted.
+- Another program's files can take the writebacks' part. On a disk below 512 MiB, that part may not hold one writeback of 1 MiB. No script shows these.

@@ -89,6 +89,11 @@ Status FileWriter::check_deadline() const {
                     inode_id_, timeout / 1s);
 }
 
+void FileWriter::set_admission_fields(pb::SetRequest& request) const {
+  set_call_age(request, session_.get_loop().now() - call_start_time_);
+  request.set_is_writeback(access_.purpose == PageLease::Purpose::kWriteback);
+}
+
 Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content) {
   const std::uint64_t end = offset + content.size();
   return modify({.offset = offset, .end = end, .content = std::move(content)});
@@ -273,7 +278,7 @@ Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::ve
 // Only the refused step is repeated, because other clients may have overwritten the earlier ones.
 Task<SetReply> FileWriter::call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads) {
   while (true) {
-    set_call_age(request, session_.get_loop().now() - call_start_time_);
+    set_admission_fields(request);
     SetReply reply = co_await call_under_grant(session_, grant_, get_slot(inode_id_), request, payloads);
     // The request has waited behind another client's append, which makes progress.
     if (reply.get_code() == ErrorCode::kConflict && (request.has_append() || request.has_reserve_chunks())) {
@@ -298,7 +303,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
                                             ChunkRange range) {
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
-  set_call_age(request, session_.get_loop().now() - call_start_time_);
+  set_admission_fields(request);
   const SetReply reply =
       co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
                                          slice_payload(modification.content, modification.offset, range));

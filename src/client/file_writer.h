@@ -49,6 +49,8 @@ class FileWriter {
   };
 
   [[nodiscard]] Status check_deadline() const;
+  // Sets the fields that decide how `request` waits for space.
+  void set_admission_fields(pb::SetRequest& request) const;
   Task<Status> check_free_space(std::uint64_t length);
   Task<Status> extend_file(std::uint64_t min_size);
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);

@@ -28,8 +28,8 @@ ChunkRewriter::ChunkRewriter(LeaderContext& context, SpaceGate& space_gate)
 }
 
 Task<Status> ChunkRewriter::defragment_chunk(ChunkId chunk_id, Timestamp priority,
-                                             MonotonicTime call_start_time) {
-  return rewrite_chunk(chunk_id, RewriteMode::kDefragmentation, priority, call_start_time);
+                                             MonotonicTime call_start_time, bool is_writeback) {
+  return rewrite_chunk(chunk_id, RewriteMode::kDefragmentation, priority, call_start_time, is_writeback);
 }
 
 // A chunk that has changed during the pause is left for later, since its next change would void the rewrite.
@@ -54,8 +54,8 @@ Task<> ChunkRewriter::run_compactions() {
 Task<Status> ChunkRewriter::compact_chunk(ChunkId chunk_id) {
   auto& candidates = context_.state.compaction_candidates;
   const Timestamp started_at = context_.state.get_clock();
-  const Status status =
-      co_await rewrite_chunk(chunk_id, RewriteMode::kCompaction, started_at, context_.loop.now());
+  const Status status = co_await rewrite_chunk(chunk_id, RewriteMode::kCompaction, started_at,
+                                               context_.loop.now(), /*is_writeback=*/false);
   // Writes on a full set wait for the candidates, so a chunk whose rewrite fails must not remain one.
   if (const auto candidate = candidates.find(chunk_id);
       candidate != candidates.end() && candidate->second <= started_at)
@@ -72,13 +72,14 @@ bool ChunkRewriter::is_nearly_full() const {
 
 Task<> ChunkRewriter::run_sweeps() {
   SetState& state = context_.state;
-  for (std::optional<Timestamp> swept_acquisition_time;;) {
+  for (std::optional<std::pair<Timestamp, bool>> swept_conditions;;) {
     co_await sleep_for(context_.loop, kRoundPeriod);
-    const Timestamp acquisition_time = state.get_identity().last_acquired_at();
-    if ((swept_acquisition_time == acquisition_time && !state.has_unlisted_compaction_candidates) ||
-        !is_nearly_full())
+    // The writebacks under an earlier leader may still hold a part of the reserve.
+    const std::pair<Timestamp, bool> conditions{state.get_identity().last_acquired_at(),
+                                                space_gate_.has_writeback_needed_reserve()};
+    if ((swept_conditions == conditions && !state.has_unlisted_compaction_candidates) || !is_nearly_full())
       continue;
-    swept_acquisition_time = acquisition_time;
+    swept_conditions = conditions;
     state.has_unlisted_compaction_candidates = false;
     co_await sweep_table(Table::kInode);
     co_await sweep_table(Table::kChunk);
@@ -129,19 +130,26 @@ Task<Result<std::optional<pb::Chunk>>> ChunkRewriter::find_rewritable_chunk(Chun
   keys.assign(blob_keys.begin(), blob_keys.end());
   if (state.store.needs_prefetch()) co_await state.store.prefetch_keys(keys);
   std::uint64_t blob_bytes = 0;
+  std::int64_t stored_bytes = 0;
   for (const std::string& key : keys) {
     SHOAL_CO_ASSIGN(const std::optional<std::string_view> location, state.store.find(key));
     if (!location) co_return ErrorCode::kConflict;
-    blob_bytes += state.store.get_blob_size(*location);
+    const std::uint64_t blob_size = state.store.get_blob_size(*location);
+    blob_bytes += blob_size;
+    stored_bytes += estimate_stored_bytes(blob_size);
   }
   const std::uint64_t live_bytes = sum_lengths(get_rewritten_ranges(*chunk, mode));
+  // Later writebacks need the part of the reserve that earlier ones took, whatever the copy costs.
+  if (space_gate_.has_writeback_needed_reserve() && context_.log.get_space().usable_bytes < 0 &&
+      std::cmp_greater_equal(stored_bytes - estimate_stored_bytes(live_bytes), kMinFreedBytes))
+    co_return chunk;
   if (blob_bytes < live_bytes + std::max(kMinFreedBytes, live_bytes / kMaxCopiedBytesPerFreedByte))
     co_return std::nullopt;
   co_return chunk;
 }
 
 Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority,
-                                          MonotonicTime call_start_time) {
+                                          MonotonicTime call_start_time, bool is_writeback) {
   RecordQueues::Ticket chunk_ticket(queues_);
   chunk_ticket.join_queue(make_extent_list_key(chunk_id), priority);
   if (const bool has_turn = co_await chunk_ticket.wait_for_turn(kMaxQueueWait); !has_turn)
@@ -158,7 +166,10 @@ Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Ti
   const bool adds_data = ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
   if (adds_data || !space_gate_.try_reserve_copy(required_bytes)) {
     if (mode == RewriteMode::kCompaction) co_return ErrorCode::kNoSpace;
-    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id, call_start_time));
+    // The copy may use more of the reserve than the writeback, whose next attempt waits for space or fails.
+    if (is_writeback && !adds_data) co_return ErrorCode::kUnavailable;
+    const SpaceUse use = is_writeback ? SpaceUse::kGrowingWriteback : SpaceUse::kOrdinary;
+    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id, call_start_time, use));
   }
   const absl::Cleanup release_space = [&] { space_gate_.release(required_bytes); };
   SHOAL_CO_TRY(co_await propose_rewrite(chunk_id, *chunk, ranges));

@@ -13,7 +13,9 @@ class ChunkRewriter {
   ChunkRewriter(LeaderContext& context, SpaceGate& space_gate);
 
   // Fails with kNoSpace if the zeros between the extents do not fit. `priority` orders the waiting rewrites.
-  Task<Status> defragment_chunk(ChunkId chunk_id, Timestamp priority, MonotonicTime call_start_time);
+  // `is_writeback` describes the write that needs the defragmentation.
+  Task<Status> defragment_chunk(ChunkId chunk_id, Timestamp priority, MonotonicTime call_start_time,
+                                bool is_writeback);
 
  private:
   Task<> run_compactions();
@@ -26,7 +28,7 @@ class ChunkRewriter {
   // Returns the chunk if it is owned and needs a rewrite in `mode`.
   Task<Result<std::optional<pb::Chunk>>> find_rewritable_chunk(ChunkId chunk_id, RewriteMode mode);
   Task<Status> rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Timestamp priority,
-                             MonotonicTime call_start_time);
+                             MonotonicTime call_start_time, bool is_writeback);
   Task<Status> propose_rewrite(ChunkId chunk_id, const pb::Chunk& chunk, std::span<const Interval> ranges);
 
   LeaderContext& context_;

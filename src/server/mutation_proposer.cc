@@ -13,12 +13,6 @@
 namespace shoal {
 namespace {
 
-ChunkId get_written_chunk(const pb::SetRequest& request) {
-  if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
-  if (request.has_append()) return {request.append().inode_id(), 0};
-  return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
-}
-
 void set_refusal(pb::SetResponse& response, const Status& status) {
   response.Clear();
   set_status(*response.mutable_outcome(), status);
@@ -36,12 +30,15 @@ bool is_final_refusal(ErrorCode code) {
 // Clears the fields of `request` that the log does not need while `function` runs.
 auto run_without_unlogged_fields(pb::SetRequest& request, const auto& function) {
   const absl::Cleanup restore_fields = [&request, token = request.leader_token(),
-                                        age_ms = request.call_age_ms()] {
+                                        age_ms = request.call_age_ms(),
+                                        is_writeback = request.is_writeback()] {
     request.set_leader_token(token);
     request.set_call_age_ms(age_ms);
+    request.set_is_writeback(is_writeback);
   };
   request.clear_leader_token();
   request.clear_call_age_ms();
+  request.clear_is_writeback();
   return function();
 }
 
@@ -61,7 +58,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     // The state machine answers a request that has run with its first outcome.
     admission = ErrorCode::kNoSpace;
     if (!request.has_retry_id() || !may_have_run(context_.state, request))
-      admission = co_await space_gate_.wait_and_reserve(required_bytes, request, call_start_time);
+      admission = co_await space_gate_.wait_and_reserve(required_bytes, request, call_start_time,
+                                                        find_space_use(context_.state, request, payloads));
   }
   const std::int64_t reserved_bytes = admission ? required_bytes : 0;
   const absl::Cleanup release_space = [&] { space_gate_.release(reserved_bytes); };
@@ -138,7 +136,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
       join_chunk_queue(request, payloads, true, chunk_ticket);
       if (chunk_ticket.is_waiting()) continue;
       const Status defragmented = co_await chunk_rewriter_.defragment_chunk(
-          get_written_chunk(request), context_.get_priority(request), call_start_time);
+          get_written_chunk(request), context_.get_priority(request), call_start_time,
+          request.is_writeback());
       if (defragmented.code() == ErrorCode::kNoSpace) admission = defragmented;
       if (defragmented.code() == ErrorCode::kCorruption) co_return set_refusal(response, defragmented);
       if (!defragmented && admission) co_return set_refusal(response, ErrorCode::kUnavailable);

@@ -1,9 +1,13 @@
 #include "server/space_gate.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "layout/protocol_limits.h"
 #include "namespace/blockers.h"
+#include "namespace/extents.h"
+#include "namespace/file_data.h"
 #include "server/record_copies.h"
 
 namespace shoal {
@@ -21,6 +25,9 @@ constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
 constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
 constexpr std::int64_t kReserveBytesPerCopiedByte = 4;
 constexpr std::int64_t kReserveBytesPerGrowthByte = 4;
+// Overwrites keep a part that growth cannot take, and leave a part for the copies that return their space.
+constexpr std::int64_t kReserveBytesPerGrowingWritebackByte = 16;
+constexpr std::int64_t kReserveBytesPerOverwritingWritebackByte = 8;
 constexpr std::int64_t kFreeBytesPerProposedByte = 16;
 constexpr std::int64_t kMinProposalLimitBytes = kMiB;
 // Members report the space of a copied record after about one period. The copies of a period may take only a
@@ -111,6 +118,27 @@ std::int64_t estimate_required_space(const pb::SetRequest& request, const std::v
   return byte_count;
 }
 
+ChunkId get_written_chunk(const pb::SetRequest& request) {
+  if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
+  if (request.has_append()) return {request.append().inode_id(), 0};
+  return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
+}
+
+SpaceUse find_space_use(SetState& state, const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  if (!request.is_writeback() || payloads.empty()) return SpaceUse::kOrdinary;
+  const auto [inode_id, chunk_index] = get_written_chunk(request);
+  const Result<std::optional<pb::Chunk>> chunk = find_chunk(state, inode_id, chunk_index);
+  if (!chunk) return SpaceUse::kGrowingWriteback;
+  const std::uint64_t offset =
+      chunk_index == 0 ? request.write_inode().offset() : request.write_chunk().offset();
+  for (const Interval& stored :
+       get_rewritten_ranges(chunk->value_or(pb::Chunk()), RewriteMode::kCompaction)) {
+    if (stored.begin <= offset && offset + payloads.front().size() <= stored.end)
+      return SpaceUse::kOverwritingWriteback;
+  }
+  return SpaceUse::kGrowingWriteback;
+}
+
 bool SpaceGate::try_reserve(std::int64_t byte_count) {
   return byte_count == 0 || try_reserve(byte_count, context_.log.get_space(), 0,
                                         wait_queue_.get_total_bytes(context_.loop.now()));
@@ -124,8 +152,30 @@ bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, 
     return false;
   reserved_bytes_ += byte_count;
   stall_.reset();
+  writeback_stall_time_.reset();
   if (space.usable_bytes - reserved_bytes_ > get_reserve_bytes(space) / kReserveBytesPerRecoveredByte)
     shortage_start_time_.reset();
+  return true;
+}
+
+bool SpaceGate::try_reserve_writeback(const SpaceWaitQueue::Waiter& waiter, const StorageSpace& space,
+                                      std::int64_t advance_bytes, SpaceUse use) {
+  std::int64_t required_bytes = reserved_bytes_ + waiter.byte_count;
+  // Until the set is full, a writeback waits for garbage as other writes do, so that it cannot starve them.
+  if (space.usable_bytes >= required_bytes) return false;
+  has_writeback_needed_reserve_ = true;
+  const std::int64_t permitted_bytes =
+      std::min(space.usable_bytes + advance_bytes, space.writable_bytes) +
+      get_reserve_bytes(space) / (use == SpaceUse::kGrowingWriteback
+                                      ? kReserveBytesPerGrowingWritebackByte
+                                      : kReserveBytesPerOverwritingWritebackByte);
+  for (const auto& [start_time, byte_count] : waiting_overwrites_) {
+    if (start_time >= waiter.start_time || required_bytes > permitted_bytes) break;
+    required_bytes += byte_count;
+  }
+  if (required_bytes > permitted_bytes) return false;
+  reserved_bytes_ += waiter.byte_count;
+  writeback_stall_time_.reset();
   return true;
 }
 
@@ -154,18 +204,17 @@ std::int64_t SpaceGate::estimate_compactable_bytes(const StorageSpace& space) {
 }
 
 Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter,
-                                    bool is_first_check, std::int64_t volume_striped_bytes) {
+                                    bool is_first_check, std::int64_t volume_striped_bytes, SpaceUse use) {
   const StorageSpace space = context_.log.get_space();
   PendingSpace pending = closed_files_.estimate_pending_space();
   pending.total.striped_bytes = std::max(pending.total.striped_bytes, volume_striped_bytes);
   const MonotonicTime now = context_.loop.now();
   // Such a mutation no longer waits behind others, which may belong to later calls.
   const bool has_timed_out = now - waiter.start_time >= kSpaceWaitTimeout;
-  if (try_reserve(byte_count, space,
-                  std::min(estimate_local_bytes(context_.state, pending.unlinked),
-                           get_reserve_bytes(space) / kReserveBytesPerAdvanceByte),
-                  has_timed_out ? 0 : waiter.earlier_bytes))
-    return {};
+  const std::int64_t advance_bytes = std::min(estimate_local_bytes(context_.state, pending.unlinked),
+                                              get_reserve_bytes(space) / kReserveBytesPerAdvanceByte);
+  if (try_reserve(byte_count, space, advance_bytes, has_timed_out ? 0 : waiter.earlier_bytes)) return {};
+  if (use != SpaceUse::kOrdinary && try_reserve_writeback(waiter, space, advance_bytes, use)) return {};
   const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
   if (missing_bytes > 0) {
     stall_.reset();
@@ -173,6 +222,11 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
     const std::int64_t compactable_bytes = estimate_compactable_bytes(space);
     // Also for a call that has spent its timeout in an outage.
     if (now - *shortage_start_time_ < kMinShortageDuration) return ErrorCode::kWouldBlock;
+    // The space of earlier overwrites returns, unless another program has taken it.
+    if (use == SpaceUse::kOverwritingWriteback) {
+      if (!writeback_stall_time_) writeback_stall_time_ = now;
+      if (now - *writeback_stall_time_ < kStallTimeout) return ErrorCode::kWouldBlock;
+    }
     if (has_timed_out) return ErrorCode::kNoSpace;
     // A lagging member's report also omits the compaction that the removals allow, so they need not cover
     // missing_bytes. Records count twice, as the index does.
@@ -193,37 +247,43 @@ Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueu
 }
 
 Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                           MonotonicTime call_start_time) {
+                                           MonotonicTime call_start_time, SpaceUse use) {
   const MonotonicTime now = context_.loop.now();
   const bool is_first_check = !wait_queue_.contains(waiter_id);
   SpaceWaitQueue::Waiter waiter =
       wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock());
   waiter.start_time = std::min(waiter.start_time, call_start_time);
-  const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0);
+  const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0, use);
   if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
   pb::SetResponse response;
   // A failed survey reports no pending bytes.
   static_cast<void>(co_await usage_reporter_.report_usage(pb::USAGE_SCOPE_VOLUME, response));
   co_return check_and_reserve(byte_count, waiter, is_first_check,
-                              static_cast<std::int64_t>(response.usage().pending_striped_bytes()));
+                              static_cast<std::int64_t>(response.usage().pending_striped_bytes()), use);
 }
 
 Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                         MonotonicTime call_start_time) {
+                                         MonotonicTime call_start_time, SpaceUse use) {
   const MonotonicTime deadline = context_.loop.now() + kMaxSpaceWaitPerAttempt;
-  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time);
+  const auto overwrite = use == SpaceUse::kOverwritingWriteback
+                             ? waiting_overwrites_.emplace(call_start_time, byte_count)
+                             : waiting_overwrites_.end();
+  const absl::Cleanup remove_overwrite = [&] {
+    if (overwrite != waiting_overwrites_.end()) waiting_overwrites_.erase(overwrite);
+  };
+  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time, use);
   while (status.code() == ErrorCode::kWouldBlock) {
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
     co_await sleep_for(context_.loop, SpaceWaitQueue::kUpdatePeriod);
-    status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time);
+    status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time, use);
   }
   wait_queue_.remove_waiter(waiter_id);
   co_return status;
 }
 
 Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request,
-                                         MonotonicTime call_start_time) {
-  return wait_and_reserve(byte_count, get_waiter_id(request), call_start_time);
+                                         MonotonicTime call_start_time, SpaceUse use) {
+  return wait_and_reserve(byte_count, get_waiter_id(request), call_start_time, use);
 }
 
 Status SpaceGate::admit_to_reserve(const pb::SetRequest& request) {
