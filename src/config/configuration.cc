@@ -178,10 +178,9 @@ bool Configuration::shares_failure_domain(const pb::SetRecord& set) const {
   });
 }
 
-std::optional<std::uint64_t> Configuration::find_request_version(std::uint64_t request_id) const {
+const pb::AppliedRequest* Configuration::find_applied_request(std::uint64_t request_id) const {
   const auto position = std::ranges::find(applied_requests_, request_id, &pb::AppliedRequest::request_id);
-  if (position == applied_requests_.end()) return std::nullopt;
-  return position->version();
+  return position == applied_requests_.end() ? nullptr : &*position;
 }
 
 SlotMap Configuration::compute_future_slot_map() const {

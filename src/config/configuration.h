@@ -7,7 +7,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -68,8 +67,8 @@ class Configuration {
   // Returns the entry of `member_id` in that set.
   [[nodiscard]] const pb::RaftMember* find_member(std::uint64_t member_id) const;
   [[nodiscard]] bool shares_failure_domain(const pb::SetRecord& set) const;
-  // Returns the version that a recent administrative request created.
-  [[nodiscard]] std::optional<std::uint64_t> find_request_version(std::uint64_t request_id) const;
+  // Returns the result of a recent administrative request, or null.
+  [[nodiscard]] const pb::AppliedRequest* find_applied_request(std::uint64_t request_id) const;
 
   // Returns the owners of the slots after the recorded moves.
   [[nodiscard]] SlotMap compute_future_slot_map() const;

@@ -157,8 +157,9 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
   }
   Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
-    if (const auto version = configuration_.find_request_version(request.request_id())) {
-      response.set_config_version(*version);
+    if (const pb::AppliedRequest* applied = configuration_.find_applied_request(request.request_id())) {
+      response.set_config_version(applied->version());
+      *response.mutable_plan() = applied->plan();
       return {};
     }
     pb::ConfigurationChange planned = change;
@@ -182,6 +183,7 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
       pb::AppliedRequest& applied = *change.add_applied_requests();
       applied.set_request_id(request.request_id());
       applied.set_version(change.version());
+      *applied.mutable_plan() = response.plan();
     }
     return {};
   });
