@@ -27,7 +27,8 @@ pb::ServerStatus build_server_status(const ServerMonitor& monitor, const pb::Ser
   // An erased server cannot be assigned until the store has recorded its new member id.
   const bool has_unrecorded_disk =
       server.is_added() && status.is_alive() && monitor.find_heartbeat(make_member(server)) == nullptr;
-  if (const pb::SetRecord* set = monitor.get_configuration().find_set_of_member(server.member_id())) {
+  const pb::SetRecord* set = monitor.get_configuration().find_set_of_member(server.member_id());
+  if (set != nullptr && !monitor.get_configuration().get_layout().is_removed(set->id())) {
     status.set_set_id(set->id());
     status.set_state(has_member(*set, server.member_id()) ? pb::ServerStatus::MEMBER
                                                           : pb::ServerStatus::DEPARTING);
@@ -108,17 +109,66 @@ void report_stalled_logs(const ServerMonitor& monitor, pb::SetStatus& set, pb::C
   }
 }
 
+// During a restore, the layout can name sets and members that no record has, because none of them has sent a
+// heartbeat. Returns the record of set `set_id`, with the layout's servers as its members in that case.
+pb::SetRecord make_displayed_set(const ServerMonitor& monitor, SetId set_id) {
+  const Configuration& configuration = monitor.get_configuration();
+  const auto& endpoints = configuration.get_layout().find_set(set_id)->servers();
+  pb::SetRecord set;
+  set.set_id(set_id);
+  set.set_is_initialized(true);
+  if (const pb::SetRecord* record = configuration.find_set(set_id)) {
+    set = *record;
+    const auto is_recorded = [record](const pb::ServerEndpoint& endpoint) {
+      return std::ranges::count(record->members(), endpoint.name(), &pb::RaftMember::name) > 0 ||
+             std::ranges::count(record->departing_members(), endpoint.name(), &pb::RaftMember::name) > 0;
+    };
+    if (std::ranges::all_of(endpoints, is_recorded) || monitor.find_leader(set_id) != nullptr) return set;
+  }
+  set.clear_members();
+  for (const pb::ServerEndpoint& endpoint : endpoints) {
+    pb::RaftMember& member = *set.add_members();
+    member.set_name(endpoint.name());
+    member.set_address(endpoint.address());
+    if (const pb::ServerRecord* server = configuration.find_server(endpoint.name()))
+      member.set_id(server->member_id());
+  }
+  return set;
+}
+
+// A restored backup may lack a member that is down, or have it as a spare.
+void add_down_members(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  const auto get_name = [](const pb::ServerStatus& server) -> const auto& { return server.server().name(); };
+  auto& servers = *status.mutable_servers();
+  for (const pb::SetStatus& set : status.sets()) {
+    for (const pb::MemberStatus& member : set.members()) {
+      const std::string& name = member.member().name();
+      if (monitor.find_heartbeat(name) != nullptr) continue;
+      const auto position = std::ranges::find(servers, name, get_name);
+      pb::ServerStatus& server = position == servers.end() ? *servers.Add() : *position;
+      server.mutable_server()->set_name(name);
+      server.mutable_server()->set_address(member.member().address());
+      server.set_silence_ms(monitor.get_silence(name) / 1ms);
+      server.set_set_id(set.id());
+      server.set_state(pb::ServerStatus::MEMBER);
+    }
+  }
+  std::ranges::sort(servers, {}, get_name);
+}
+
 void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
   const Configuration& configuration = monitor.get_configuration();
   std::map<SetId, SlotSet> slots_by_owner =
       configuration.get_layout().get_slot_map().group_by_owner(kAllSlots);
   const std::vector<SetShare> shares = configuration.compute_shares();
   const std::vector<std::uint32_t> targets = compute_target_counts(shares);
-  for (std::size_t index = 0; index < shares.size(); ++index) {
-    const SetId set_id = shares[index].set_id;
-    pb::SetStatus& set = *status.add_sets() = build_set_status(monitor, *configuration.find_set(set_id));
+  std::map<SetId, std::uint32_t> target_counts;
+  for (std::size_t index = 0; index < shares.size(); ++index)
+    target_counts[shares[index].set_id] = targets[index];
+  for (const SetId set_id : configuration.get_layout().list_current_sets()) {
+    pb::SetStatus& set = *status.add_sets() = build_set_status(monitor, make_displayed_set(monitor, set_id));
     set.set_slot_count(slots_by_owner[set_id].count_values());
-    set.set_target_slot_count(targets[index]);
+    set.set_target_slot_count(target_counts[set_id]);
     report_stalled_logs(monitor, set, status);
     report_checksum_mismatch(monitor, set, status);
   }
@@ -225,6 +275,7 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   *status.mutable_usage() = monitor.get_volume_usage();
   status.mutable_moves()->Add(moves.begin(), moves.end());
   add_set_statuses(monitor, status);
+  if (configuration.get_volume().is_reconciling()) add_down_members(monitor, status);
   add_loss_warnings(monitor, status);
   add_move_warnings(monitor, status);
   add_remaining_work(configuration, status);
