@@ -10,7 +10,7 @@ from harness import IS_CONTROL, Cluster, require, run_test, wait_until
 
 
 def try_remove_set(cluster):
-    if "--empty-servers" not in sys.argv:
+    if IS_CONTROL or "--empty-servers" not in sys.argv:
         cluster.run_admin("drain-set", 2, is_quiet=True)
     return list(cluster.get_sets()) == [1]
 
