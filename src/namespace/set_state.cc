@@ -127,6 +127,9 @@ void SetState::finish_command() {
 void SetState::raise_counters(const pb::SetCounters& counters) {
   counters_.set_clock(std::max(counters_.clock(), counters.clock()));
   counters_.set_retry_floor(std::max(counters_.retry_floor(), counters.retry_floor()));
+  // fsck needs the time of a revival even after the revived set has been removed.
+  counters_.set_source_revived_at(
+      std::max({counters_.source_revived_at(), counters.source_revived_at(), counters.revived_at()}));
   // Otherwise, a revival that only the source has seen would get a second number for the source's new ids.
   raise_revival_count(std::min(counters.revival_count(), counters.last_id() / kIdCountPerRevival));
   if (is_enforced(SafetyRule::kMoveIdCounter)) {

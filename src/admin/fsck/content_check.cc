@@ -4,12 +4,25 @@
 #include "layout/stripes.h"
 
 namespace shoal::fsck {
+namespace {
+
+bool is_unchanged_striped_file(const pb::Attributes& attributes, Timestamp revived_at) {
+  return attributes.has_stripes() && attributes.link_count() != 0 &&
+         get_inode_version(attributes) < revived_at;
+}
+
+bool has_unfinished_change(const pb::StripeState& stripes) {
+  return stripes.has_open_writes() || stripes.append_pending() || !stripes.truncations().empty();
+}
+
+}  // namespace
 
 bool needs_block_check(const pb::Attributes& attributes, Timestamp revived_at) {
-  const pb::StripeState& stripes = attributes.stripes();
-  return attributes.has_stripes() && attributes.link_count() != 0 &&
-         get_inode_version(attributes) < revived_at && !stripes.has_open_writes() &&
-         !stripes.append_pending() && stripes.truncations().empty();
+  return is_unchanged_striped_file(attributes, revived_at) && !has_unfinished_change(attributes.stripes());
+}
+
+bool is_block_check_deferred(const pb::Attributes& attributes, Timestamp revived_at) {
+  return is_unchanged_striped_file(attributes, revived_at) && has_unfinished_change(attributes.stripes());
 }
 
 void ContentCheck::add_chunk(ChunkIndex index, const pb::Chunk& chunk) {

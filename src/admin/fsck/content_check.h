@@ -14,6 +14,8 @@ namespace shoal::fsck {
 // True for a file with such chunks, no write in progress, and no change since `revived_at`. Other files may
 // have blocks without data, as after a failed write.
 bool needs_block_check(const pb::Attributes& attributes, Timestamp revived_at);
+// True if only an unfinished write or truncation makes needs_block_check false.
+bool is_block_check_deferred(const pb::Attributes& attributes, Timestamp revived_at);
 
 class ContentCheck {
  public:

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admin/fsck/checksum_pass.h"
+#include "admin/fsck/content_check.h"
 #include "admin/fsck/fault_paths.h"
 #include "admin/fsck/reference_counter.h"
 #include "admin/fsck/volume_reader.h"
@@ -82,8 +83,10 @@ bool has_stable_old_links(const SetDescriptions& before, const SetDescriptions& 
 
 Timestamp find_last_revival_time(const SetDescriptions& descriptions) {
   Timestamp revived_at = 0;
-  for (const auto& [set_id, description] : descriptions)
-    revived_at = std::max(revived_at, description.counters().revived_at());
+  for (const auto& [set_id, description] : descriptions) {
+    const pb::SetCounters& counters = description.counters();
+    revived_at = std::max({revived_at, counters.revived_at(), counters.source_revived_at()});
+  }
   return revived_at;
 }
 
@@ -221,6 +224,35 @@ Task<Status> restore_wide_entries(Router& router, std::uint32_t page_size) {
   co_return co_await scan_volume(router, page_size, describe_shares, kTables);
 }
 
+// Waits until the leaders have expired or finished the writes and truncations that began before `revived_at`.
+// A file that still has one after settle_timeout counts as unverified.
+Task<Status> wait_for_interrupted_writes(Router& router, const FsckOptions& options, Timestamp revived_at,
+                                         FsckReport& report) {
+  static constexpr std::array kTables = {Table::kTruncated};
+  std::uint64_t file_count = 0;
+  const auto count_files = [&](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    std::vector<InodeId> inode_ids;
+    for (const pb::Record& record : page) {
+      if (record.key().size() == 1 + sizeof(InodeId)) inode_ids.push_back(parse_inode_id(record.key()));
+    }
+    SHOAL_CO_ASSIGN(const auto attributes_by_id, co_await fetch_attributes(router, std::move(inode_ids)));
+    for (const auto& [inode_id, attributes] : attributes_by_id) {
+      if (is_block_check_deferred(attributes, revived_at)) ++file_count;
+    }
+    co_return {};
+  };
+  EventLoop& loop = router.get_loop();
+  const MonotonicTime deadline = loop.now() + options.settle_timeout;
+  while (true) {
+    SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, count_files, kTables));
+    if (file_count == 0 || loop.now() >= deadline) break;
+    file_count = 0;
+    co_await sleep_for(loop, kScanInterval);
+  }
+  report.unverified_count += file_count;
+  co_return {};
+}
+
 // Repeats the checksum pass, for up to settle_timeout, until no slot moves and no set is revived during it.
 Task<Result<Buckets>> compute_buckets(Router& router, const FsckOptions& options, FsckReport& report) {
   EventLoop& loop = router.get_loop();
@@ -229,7 +261,10 @@ Task<Result<Buckets>> compute_buckets(Router& router, const FsckOptions& options
   while (true) {
     SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
     const Timestamp revived_at = find_last_revival_time(before);
-    if (revived_at != 0) SHOAL_CO_TRY(co_await restore_wide_entries(router, options.page_size));
+    if (revived_at != 0) {
+      SHOAL_CO_TRY(co_await restore_wide_entries(router, options.page_size));
+      SHOAL_CO_TRY(co_await wait_for_interrupted_writes(router, options, revived_at, report));
+    }
     SHOAL_CO_ASSIGN(Buckets buckets, co_await run_checksum_pass(router, options, revived_at, report));
     SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
     if (!deadline) deadline = loop.now() + options.settle_timeout;

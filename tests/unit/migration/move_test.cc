@@ -102,6 +102,22 @@ TEST(Move, ImportedIdCounterGivesARevivalNoSecondNumber) {
   EXPECT_EQ(move.destination.get_state().get_counters().revival_count(), 1);
 }
 
+TEST(Move, DestinationKeepsTheLatestRevivalTimeOfIndirectSources) {
+  for (const Timestamp known_time : {0U, 100U, 300U}) {
+    TestMove move;
+    pb::SetCounters counters;
+    counters.set_revived_at(200);
+    move.source.get_state().raise_counters(counters);
+    counters.set_revived_at(known_time);
+    move.destination.get_state().raise_counters(counters);
+    move.begin();
+    move.finish();
+    const pb::SetCounters& actual = move.destination.get_state().get_counters();
+    EXPECT_EQ(actual.source_revived_at(), std::max<Timestamp>(known_time, 200));
+    EXPECT_EQ(actual.revived_at(), 0);
+  }
+}
+
 TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
   TestMove move;
   TestSet lost_history(1);
