@@ -75,7 +75,7 @@ void print_report_text(const FsckReport& report) {
   if (report.leaked_chunk_count > 0)
     fmt::print("Leaked space: {} chunks of removed files\n", report.leaked_chunk_count);
   if (report.unverified_count > 0)
-    fmt::print("Not verified: {} objects changed during every scan\n", report.unverified_count);
+    fmt::print("Not verified: {} objects were changing during every scan\n", report.unverified_count);
   if (report.may_have_missed_slots) fmt::print("Not verified: slots moved during every scan\n");
   fmt::print("{}: {} replica sets, {} directories, {} files, {} of data\n", get_result_name(report),
              report.set_count, report.directory_count, report.file_count,
