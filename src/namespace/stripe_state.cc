@@ -69,6 +69,7 @@ void open_write(SetState& state, pb::Attributes& attributes, const pb::ReserveCh
   }
   // Cached content is valid for one change time, and this write may never be published.
   update_change_time(state, attributes, state.get_clock());
+  if (state.command_version >= 2) update_modification_time(state, attributes, state.get_clock());
 }
 
 // Ends one fenced write of `epoch`, and returns the file size at its fence.
