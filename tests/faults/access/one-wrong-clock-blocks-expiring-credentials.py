@@ -8,6 +8,7 @@ import time
 
 # Properties: seconds=130 timeout=500
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, log, require_within, run_test
+from harness.processes import make_faketime_prefix
 
 REQUEST_TIMEOUT = "60s"
 
@@ -20,16 +21,8 @@ def set_clock_offset(name, offset):
 
 def get_faketime_prefix(node):
     set_clock_offset(node.name, "+0")
-    return [
-        "env",
-        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
-        "FAKETIME_DONT_FAKE_MONOTONIC=1",
-        "NO_FAKE_STAT=1",
-        "FAKETIME_FORCE_MONOTONIC_FIX=0",
-        "FAKETIME_DISABLE_SHM=1",
-        "FAKETIME_CACHE_DURATION=1",
-        f"FAKETIME_TIMESTAMP_FILE={TEST_DIRECTORY}/{node.name}.clock",
-    ]
+    clock_file = f"{TEST_DIRECTORY}/{node.name}.clock"
+    return make_faketime_prefix("FAKETIME_CACHE_DURATION=1", f"FAKETIME_TIMESTAMP_FILE={clock_file}")
 
 
 def test_wrong_clock():

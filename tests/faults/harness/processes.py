@@ -38,6 +38,19 @@ def compile_program(source_name, *link_options):
     return program
 
 
+def make_faketime_prefix(*variables):
+    """Returns a command prefix that changes the wall clock as the libfaketime `variables` specify."""
+    return [
+        "env",
+        "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1",
+        "FAKETIME_DONT_FAKE_MONOTONIC=1",
+        "NO_FAKE_STAT=1",
+        "FAKETIME_FORCE_MONOTONIC_FIX=0",
+        "FAKETIME_DISABLE_SHM=1",
+        *variables,
+    ]
+
+
 def start_thread(function, *arguments):
     threading.Thread(target=function, args=arguments, daemon=True).start()
 
