@@ -141,7 +141,7 @@ Task<Result<std::optional<pb::Chunk>>> ChunkRewriter::find_rewritable_chunk(Chun
   const std::uint64_t live_bytes = sum_lengths(get_rewritten_ranges(*chunk, mode));
   // Later writebacks need the part of the reserve that earlier ones took, whatever the copy costs.
   if (space_gate_.has_writeback_needed_reserve() && context_.log.get_space().usable_bytes < 0 &&
-      std::cmp_greater_equal(stored_bytes - estimate_stored_bytes(live_bytes), kMinFreedBytes))
+      stored_bytes > estimate_stored_bytes(live_bytes))
     co_return chunk;
   if (blob_bytes < live_bytes + std::max(kMinFreedBytes, live_bytes / kMaxCopiedBytesPerFreedByte))
     co_return std::nullopt;
