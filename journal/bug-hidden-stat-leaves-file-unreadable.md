@@ -22,3 +22,6 @@ From reading, so is one beside a READ beyond the size that has not yet repeated 
 
 **Tests.** `mount/hidden-stat-leaves-file-unreadable` for the first kind. For the second, `mount/failed-lowering-leaves-file-unreadable` and `.stat`,
 which failed in 17 and 18 of 20 runs with only the first fix.
+
+**Open, not tried: a link into the root.** A model that tested this fix independently found `hidden-link-leaves-file-unreadable`, which is expected to fail.
+The link holds the root's lock, so the mount cannot reach the shrunk file. From reading, a reply to thread id 0 then lowers the size and is never confirmed.
