@@ -121,13 +121,15 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     options.disableWAL = true;
 
     SHOAL_TRY(convert_status(compactions_->wait_for_compactions(*database_), "write"));
-    return run_resuming("write", [&] { return database_->Write(options, &batch); });
+    // After a full disk, the SstFileManager resumes the database. DB::Resume could block forever, because it
+    // waits for a refused compaction that RocksDB keeps repeating.
+    return convert_status(database_->Write(options, &batch), "write");
   }
 
   Status flush() override {
     rocksdb::FlushOptions options;
     options.allow_write_stall = true;
-    return run_resuming("flush", [&] { return database_->Flush(options); });
+    return convert_status(database_->Flush(options), "flush");
   }
 
   std::shared_ptr<IndexReader> create_snapshot() override {
@@ -228,13 +230,6 @@ class RocksDbIndex final : public Index, public std::enable_shared_from_this<Roc
     std::uint64_t value = 0;
     if (database_->GetIntProperty(name, &value)) return value;
     return make_error(ErrorCode::kUnsupported, "the index has no property {}", name);
-  }
-
-  // RocksDB refuses writes after a full disk until it is resumed.
-  Status run_resuming(std::string_view operation, absl::FunctionRef<rocksdb::Status()> run) {
-    rocksdb::Status status = run();
-    if (is_disk_full(status) && database_->Resume().ok()) status = run();
-    return convert_status(status, operation);
   }
 
   std::unique_ptr<rocksdb::DB> database_;
