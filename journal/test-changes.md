@@ -360,3 +360,12 @@ A model that had written none of them read their changes to these existing tests
 | `acls-stop-full-set` | As strict. The fill moved to the harness and still must end with `ENOSPC`. It lost its bound of 256 files, so a set that never refuses fails by the timeout |
 
 `2f4c77c1` changes neither of the last two.
+
+## `3611193d`, `fd043e20`, `6f8c3f8a` and one marker
+
+| Test | Change |
+|---|---|
+| `old-name-lookup-disturbs-mount.hidden-mount` | Its marker gained `may_pass`, because the bug did not show in 2 of 16 runs. The script is unchanged. No second model read this |
+| `dead-host-kills-users-of-mapping` | Stricter: it also bounds the mount's log. A model that had not written the change read it, and the next two |
+| `late-fence-kills-users-of-mapping` | As strict, with a new variant |
+| `full-set-loses-mapped-store` | As strict, with a new variant. Its set-up gained a truncation to the same size |
