@@ -29,4 +29,7 @@ which is 1/4 of the part for longer names.
 - Stores to holes beyond their part are lost (`caches/full-set-loses-stores-to-holes`). No finite reserve holds them all, and the mount cannot refuse a store.
 - With a member down, sustained overwrites are refused (`mapped-stores-exhaust-reserve.degraded`). From reading, its retained log keeps their garbage until only 3/8 of the reserve
   is free. Dropping that log earlier forces a rebuild, and was not attempted.
+- A model that tested the fix independently found two more cases. Neither fix was tried.
+  Writes take the advance for an unlinked file from the overwrites' 1/8, and keep it if the file stays open (`caches/unlinked-file-takes-writeback-reserve`).
+  Overwrites take the holes' 1/16 (`caches/overwrites-take-reserve-of-holes`). That is a regression: before, the last free pages saved such a store, and the overwrites were lost instead.
 - Another program's files can take the writebacks' part. On a disk below 512 MiB, that part may not hold one writeback of 1 MiB. No script shows these.
