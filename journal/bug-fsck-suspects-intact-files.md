@@ -19,3 +19,6 @@ The message now says that data may be lost, and the manual says to check the fil
 
 **Test.** `operator/fsck-suspects-intact-files`, which is expected to fail, and also checks that remedy.
 The scenario `fsck-after-lost-write-to-emptied-block` has the damaged file that a fix must still report.
+
+**A second trigger, not tried.** Another such model found that a write into a hole that times out has the same effect, because its blocks enter the block map before their
+data is stored. `fsck` now waits for such a write to expire and remembers a drained set's revival, so it shows this sooner and for longer. `operator/fsck-suspects-timed-out-write` is expected to fail.

@@ -9,5 +9,7 @@ of an earlier create in 12 of 72 rounds, and kept giving it.
 timestamp, so that a later create wins. Both steps are the poll that `stat` already makes.
 
 **Cost.** Two polls of all sets for each such call, which now waits for a set that is down, as `stat` does.
+A model that tested the fix independently showed that this is a regression: `cp -a` fails while even a set without slots is down (`namespace/outage-blocks-wide-directory-utime`,
+an expected failure). The fix stays, because the old result was silently wrong. Skipping the sets that are down was not tried.
 
 **Test.** `namespace/wide-directory-loses-set-mtime` failed before the fix. Its rounds with a later create were never seen to fail.
