@@ -15,6 +15,6 @@ In one run, none of the 64 was stale, and the longest took 8 s, as the last of t
 **Cost.** Two more announcements for each such rename, and a scan of `/proc` on each watching mount. A loser has used the kernel's only retry.
 
 **Open.** Renames within one parent, and those of callers without a thread id, are not ordered. K51 and K117 have
-[a further cause](bug-renames-wait-for-stopped-mount.md).
+[a further cause](bug-renames-wait-for-stopped-mount.md). The original script also failed once at a load average above 300 on 32 cores, with 17 stale jobs. It passed on a less busy machine.
 
 **Test.** The script, in `tests/faults`.
