@@ -11,17 +11,17 @@ when a page becomes dirty. This breaks F5. `msync` reports the loss, so F6 holds
 **Fix.** A request says that it is a writeback, in a field that is not logged.
 
 - One that only overwrites stored bytes may take 1/8 of the reserve, and any other 1/16. Holes thus cannot take the overwrites' part, and neither reaches the part for removals.
-- While the reserve is in use, a chunk is compacted if that frees 4 KiB or any dead bytes. The ordinary threshold would keep up to 1/8 of each chunk as dead bytes.
+- While the reserve is in use, a chunk is compacted if that frees any space. The ordinary threshold would keep up to 1/8 of each chunk as dead bytes.
 - Overwrites wait for that space, oldest first, for as long as one of them proceeds every 10 s.
 
 **Failed attempts.** Without an order, small writebacks starved each other until the 40 s had passed. A second `SpaceWaitQueue` stopped altogether,
 because the first positions belonged to requests that were between two attempts. A defragmentation that waited among the overwrites blocked them on a small disk.
 A threshold of 4 KiB never returned the space of partial last pages, so the 1,271st small file lost its store. A model that tested the fix independently found that.
-Without any threshold, every chunk of two blobs was rewritten, and `msync` waited 0.8 s behind that. Another tester's script measured it, and now gives 0.01 s. No test covers this.
+Keeping that threshold only for chunks without dead bytes lost stores too, because two small blobs cost more than one bulk blob (`caches/split-overwrites-exhaust-reserve`, from another tester).
 Reserving space with each writable page lease was not built: it needs replicated reservations on every chunk's set, and would fail loads on a full set.
 
 **Cost.** On a full set, a store to one page can cause a copy of 1 MiB, and a refused overwrite takes 10 s. Stores to holes can keep 1/16 of the reserve,
-which is 1/4 of the part for longer names.
+which is 1/4 of the part for longer names. The first writeback to the reserve makes the set rewrite every chunk of several blobs. In a tester's run, `msync` meanwhile took 0.8 s instead of 0.04 s.
 
 **Tests.** `caches/full-set-loses-mapped-store`, its variant `hole`, `caches/small-tails-exhaust-writeback-reserve` and `caches/mapped-stores-exhaust-reserve`.
 

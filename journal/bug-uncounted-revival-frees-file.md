@@ -14,3 +14,6 @@
 
 **Limits,** from reading. The record of a set that was drained since has no revival.
 Its only trace is a skip of 2^32 in the id counters, which equals ordinary use. Counting that was rejected by reasoning: a volume that was never revived would stop freeing space.
+
+**A second repair.** A model that tested the numbering of revivals independently revived one set nine times under the previous release. After the upgrade and a clean repair,
+the status still asked for one in 2 of 3 runs. From reading, the store adopts the set's greater number only after the repair has recorded the smaller one. No fix was tried, and there is no test, because it needs both releases.

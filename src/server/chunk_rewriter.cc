@@ -139,10 +139,9 @@ Task<Result<std::optional<pb::Chunk>>> ChunkRewriter::find_rewritable_chunk(Chun
     stored_bytes += estimate_stored_bytes(blob_size);
   }
   const std::uint64_t live_bytes = sum_lengths(get_rewritten_ranges(*chunk, mode));
-  const std::int64_t freed_bytes = stored_bytes - estimate_stored_bytes(live_bytes);
   // Later writebacks need the part of the reserve that earlier ones took, whatever the copy costs.
   if (space_gate_.has_writeback_needed_reserve() && context_.log.get_space().usable_bytes < 0 &&
-      (blob_bytes > live_bytes ? freed_bytes > 0 : std::cmp_greater_equal(freed_bytes, kMinFreedBytes)))
+      stored_bytes > estimate_stored_bytes(live_bytes))
     co_return chunk;
   if (blob_bytes < live_bytes + std::max(kMinFreedBytes, live_bytes / kMaxCopiedBytesPerFreedByte))
     co_return std::nullopt;
