@@ -369,3 +369,9 @@ A model that had written none of them read their changes to these existing tests
 | `dead-host-kills-users-of-mapping` | Stricter: it also bounds the mount's log. A model that had not written the change read it, and the next two |
 | `late-fence-kills-users-of-mapping` | As strict, with a new variant |
 | `full-set-loses-mapped-store` | As strict, with a new variant. Its set-up gained a truncation to the same size |
+
+## `revival-beside-possible-leader`
+
+The test had to stop the servers during the 10 ms in which the set has four voters. It missed them in 10 of 24 attempts, and once in all 8 of one run.
+It now first cuts the links between all servers but the leader, so that no successor can be elected to remove that leader. The period then lasted in 12 of 12 attempts
+with a delay of 1 s. 30 of 30 runs reached the refusal for 2 of 4 voters in their first attempt. Its checks are unchanged.

@@ -29,6 +29,10 @@ def check_promise():
     replica_set = cluster.get_set(1)
     old = cluster[replica_set["leader"]]
     staying = [cluster[name] for name in replica_set["servers"] if name != old.name]
+    if not IS_CONTROL:
+        # Only the next leader removes the old member, and no other server can collect enough votes.
+        other_ports = ", ".join(str(node.port) for node in cluster.list_nodes("server") if node is not old)
+        set_drop_rules(f"meta skgid {{ {other_ports} }} tcp dport {{ {other_ports} }}", hook="output")
     replacement = subprocess.Popen([SHOAL, "replace-server", old.name, "--config", cluster.admin_config])
     require(
         wait_until(lambda: any("voter_count=4" in node.read_log() for node in (old, *staying)), 20, 0),
