@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs missing packages and runs clang-format, shellcheck, flake8, a check of the module order, and clang-tidy.
+# Installs missing packages and runs clang-format, shellcheck, flake8, mypy, a check of the module order, and clang-tidy.
 # Usage: scripts/lint.sh [SOURCE...]. Sources limit clang-tidy, which is the only slow check, to those files.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
@@ -22,25 +22,31 @@ check_python() {
   list_files '*.py' | xargs -0 flake8
 }
 
+check_python_types() {
+  list_files '*.py' ':!tests' | xargs -0 mypy --strict --ignore-missing-imports --cache-dir=/dev/null
+}
+
 # A module may include only itself and its direct or indirect dependencies in CMakeLists.txt.
 check_module_includes() {
   local -A allowed_patterns=([proto]=proto)
-  local module dependencies dependency status=0
-  while read -r module dependencies; do
-    allowed_patterns[$module]=$module
+  local directory module dependencies dependency status=0
+  while read -r directory dependencies; do
+    module=${directory##*/}
+    allowed_patterns[$module]=$directory
     for dependency in $dependencies; do
       [[ $dependency == shoal_* ]] && allowed_patterns[$module]+="|${allowed_patterns[${dependency#shoal_}]}"
     done
     grep --recursive --line-number --perl-regexp "^#include \"(?!(${allowed_patterns[$module]}|shoal)/)\\w+/" \
-      "src/$module" && status=1
+      "src/$directory" && status=1
   done < <(tr '\n' ' ' <CMakeLists.txt | grep --only-matching --perl-regexp 'add_shoal_module\(\K[^)]*')
   return "$status"
 }
 
 check_with_clang_tidy() {
   # For the generated headers and compile_commands.json. A separate directory lets a build run meanwhile.
+  # Without precompiled headers, a missing #include is an error.
   local directory=$REPOSITORY_ROOT/build-lint
-  configure_build "$directory" && run_build "$directory" shoal_proto || return
+  configure_build "$directory" -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON && run_build "$directory" shoal_proto || return
   # clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
   list_files "${sources[@]}" |
     xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$directory" 2>&1 |
@@ -53,7 +59,7 @@ install_packages build lint
 cd "$REPOSITORY_ROOT"
 
 failed_checks=()
-for check in check_format check_scripts check_python check_module_includes check_with_clang_tidy; do
+for check in check_format check_scripts check_python check_python_types check_module_includes check_with_clang_tidy; do
   echo "Running $check"
   "$check" || failed_checks+=("$check")
 done

@@ -5,11 +5,11 @@
 #include <cerrno>
 #include <initializer_list>
 
+#include "base/settings/client_settings.h"
+#include "base/settings/server_list_reloader.h"
 #include "c_api/loop_thread.h"
 #include "posix/volume.h"
 #include "rpc/tcp_transport.h"
-#include "settings/client_settings.h"
-#include "settings/server_list_reloader.h"
 #include "shoal/shoal.h"
 
 namespace shoal::c_api {

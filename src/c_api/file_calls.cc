@@ -1,9 +1,9 @@
 // The exported functions on regular files.
 #include "c_api/buffer_transfer.h"
 #include "c_api/file_handle.h"
-#include "client/append_limit.h"
+#include "client/data/append_limit.h"
 #include "client/file_status.h"
-#include "client/lock_conversion.h"
+#include "client/locks/lock_conversion.h"
 
 namespace shoal::c_api {
 namespace {

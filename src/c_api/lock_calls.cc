@@ -1,7 +1,7 @@
 // The exported functions on advisory locks.
 #include "c_api/file_handle.h"
-#include "client/handle_locks.h"
-#include "client/lock_conversion.h"
+#include "client/locks/handle_locks.h"
+#include "client/locks/lock_conversion.h"
 
 namespace shoal::c_api {
 namespace {

@@ -10,8 +10,8 @@
 #include <mutex>
 #include <optional>
 
-#include "common/result.h"
-#include "runtime/event_loop_thread.h"
+#include "base/common/result.h"
+#include "base/runtime/event_loop_thread.h"
 
 namespace shoal::c_api {
 

@@ -10,12 +10,12 @@
 #include <string>
 #include <vector>
 
-#include "client/directory_moves.h"
-#include "client/recall_hooks.h"
+#include "base/common/result.h"
+#include "base/runtime/task.h"
+#include "client/cache/recall_hooks.h"
+#include "client/names/directory_moves.h"
 #include "client/types.h"
-#include "common/result.h"
 #include "routing/router.h"
-#include "runtime/task.h"
 
 namespace shoal {
 
@@ -42,7 +42,8 @@ class OpenFile {
   virtual Task<Status> write_pages(std::uint64_t offset, Bytes content) = 0;
   // Writes atomically at the end of the file, and returns the offset.
   virtual Task<Result<std::uint64_t>> append(Bytes content) = 0;
-  // As append, but only at `expected_size`. Else kBusy, or kExists for a range of server/file_extensions.h.
+  // As append, but only at `expected_size`. Else kBusy, or kExists for a range of
+  // server/leases/file_extensions.h.
   virtual Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) = 0;
   // As fallocate, for a non-empty range. It never lowers the size, and frees a range that it zeroes. No space
   // is reserved, but it fails with kNoSpace if the volume could not hold the range now.
@@ -131,7 +132,7 @@ class Client {
   // Renews `lease` until it is cancelled. Returns within a term of the lease's recall or expiry.
   Task<> keep_lease_valid(LeaseRef lease);
 
-  // For a FileCache; see client/file_watches.h and client/page_lease.h.
+  // For a FileCache; see client/cache/file_watches.h and client/cache/page_lease.h.
   FileWatches& get_watches();
   std::shared_ptr<PageLease> get_page_lease(InodeId inode_id);
 
@@ -139,7 +140,7 @@ class Client {
   // writes.
   void set_writer_privilege(InodeId inode_id, bool keeps_privilege_bits);
 
-  // See client/file_locks.h. Sends no request.
+  // See client/locks/file_locks.h. Sends no request.
   std::unique_ptr<FileLocks> open_locks(InodeId inode_id);
 
   // As lseek with SEEK_DATA or SEEK_HOLE, for the writes that are durable. Fails with kOutOfRange.

@@ -4,10 +4,10 @@
 
 #include <cerrno>
 
+#include "base/common/version.h"
 #include "client/client.h"
 #include "client/session.h"
-#include "common/version.h"
-#include "layout/client_rules.h"
+#include "protocol/client_rules.h"
 
 namespace shoal {
 namespace {

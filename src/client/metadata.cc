@@ -1,8 +1,8 @@
 // The Client operations on one inode's attributes, symbolic link target and extended attributes.
+#include "client/cache/page_lease.h"
 #include "client/client.h"
-#include "client/lock_grant.h"
-#include "client/lookup.h"
-#include "client/page_lease.h"
+#include "client/locks/lock_grant.h"
+#include "client/names/lookup.h"
 #include "client/session.h"
 
 namespace shoal {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "client/directory_moves.h"
-#include "client/lock_grant.h"
-#include "client/page_lease.h"
-#include "layout/file_lock_rules.h"
-#include "layout/inode_version.h"
-#include "layout/protocol_limits.h"
-#include "layout/stripes.h"
+#include "client/cache/page_lease.h"
+#include "client/locks/lock_grant.h"
+#include "client/names/directory_moves.h"
+#include "protocol/file_lock_rules.h"
+#include "protocol/inode_version.h"
+#include "protocol/protocol_limits.h"
+#include "protocol/stripes.h"
 
 namespace shoal {
 namespace {

@@ -11,21 +11,21 @@
 #include <set>
 #include <vector>
 
-#include "client/content_cache.h"
-#include "client/file_watches.h"
-#include "client/inode_placement.h"
-#include "client/lease_cache.h"
-#include "client/recall_dispatcher.h"
-#include "client/short_lease_cache.h"
+#include "base/common/generation_cache.h"
+#include "base/runtime/async.h"
+#include "client/cache/content_cache.h"
+#include "client/cache/file_watches.h"
+#include "client/cache/lease_cache.h"
+#include "client/cache/recall_dispatcher.h"
+#include "client/cache/short_lease_cache.h"
+#include "client/data/write_pacer.h"
+#include "client/names/inode_placement.h"
 #include "client/types.h"
 #include "client/walk/walk_prefetcher.h"
-#include "client/write_pacer.h"
-#include "common/generation_cache.h"
 #include "routing/replica_reader.h"
 #include "routing/retry_id_allocator.h"
 #include "routing/router.h"
 #include "routing/usage_fetcher.h"
-#include "runtime/async.h"
 
 namespace shoal {
 

@@ -7,9 +7,9 @@
 #include <optional>
 #include <string>
 
-#include "common/bytes.h"
-#include "common/result.h"
-#include "layout/placement.h"
+#include "base/common/bytes.h"
+#include "base/common/result.h"
+#include "protocol/placement.h"
 #include "routing/lease_ref.h"
 
 namespace shoal {

@@ -8,7 +8,7 @@
 #include <cstring>
 #include <optional>
 
-#include "layout/acl_limit.h"
+#include "protocol/acl_limit.h"
 
 namespace shoal {
 namespace {

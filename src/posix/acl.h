@@ -12,8 +12,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/common/result.h"
 #include "client/types.h"
-#include "common/result.h"
 
 namespace shoal {
 

@@ -5,7 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "client/client.h"
-#include "client/file_locks.h"
+#include "client/locks/file_locks.h"
 
 namespace shoal::posix {
 

@@ -7,8 +7,8 @@
 
 #include <cstdint>
 
+#include "base/common/result.h"
 #include "client/types.h"
-#include "common/result.h"
 #include "posix/caller.h"
 
 namespace shoal {

@@ -3,9 +3,9 @@
 // majority.
 #pragma once
 
+#include "base/runtime/task_scope.h"
 #include "raft/entries.h"
 #include "raft/write_checksums.h"
-#include "runtime/task_scope.h"
 
 namespace shoal::raft {
 

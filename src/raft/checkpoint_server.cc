@@ -1,6 +1,6 @@
 #include "raft/checkpoint_server.h"
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "raft/node.h"
 
 namespace shoal::raft {

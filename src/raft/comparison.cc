@@ -1,6 +1,6 @@
 #include "raft/comparison.h"
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 #include "raft/node.h"
 
 namespace shoal::raft {

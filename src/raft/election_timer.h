@@ -4,8 +4,8 @@
 // replaced again and again. The allowance halves every 10 s.
 #pragma once
 
+#include "base/runtime/event_loop.h"
 #include "raft/replica_options.h"
-#include "runtime/event_loop.h"
 
 namespace shoal::raft {
 

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "proto/raft_protocol.pb.h"
 #include "rpc/transport.h"
 #include "storage/storage_engine.h"

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <bit>
 
-#include "common/check.h"
+#include "base/common/check.h"
 
 namespace shoal::raft {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-#include "storage/log_entry.h"
+#include "storage/log/log_entry.h"
 
 namespace shoal::raft {
 

@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "common/units.h"
+#include "base/common/units.h"
 
 namespace shoal::raft {
 

@@ -2,11 +2,11 @@
 // never from inside a call of this object.
 #pragma once
 
+#include "base/runtime/async.h"
 #include "raft/heartbeats.h"
 #include "raft/leader_placement.h"
 #include "raft/membership_plan.h"
 #include "raft/proposals.h"
-#include "runtime/async.h"
 
 namespace shoal::raft {
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/runtime/task.h"
 #include "raft/entries.h"
-#include "runtime/task.h"
 
 namespace shoal::raft {
 

@@ -1,6 +1,6 @@
 #include "raft/messenger.h"
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 #include "raft/node.h"
 #include "rpc/message_codec.h"
 

@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "base/runtime/task_scope.h"
 #include "raft/membership.h"
-#include "runtime/task_scope.h"
 
 namespace shoal::raft {
 

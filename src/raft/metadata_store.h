@@ -1,8 +1,8 @@
 // The replica's identity, term and vote. Changes are visible at once and durable later.
 #pragma once
 
+#include "base/runtime/async.h"
 #include "raft/membership.h"
-#include "runtime/async.h"
 
 namespace shoal::raft {
 

@@ -1,6 +1,6 @@
 #include "raft/quorum.h"
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "raft/node.h"
 
 namespace shoal::raft {

@@ -6,8 +6,8 @@
 
 #include <optional>
 
+#include "base/runtime/async.h"
 #include "raft/messenger.h"
-#include "runtime/async.h"
 
 namespace shoal::raft {
 

@@ -1,6 +1,6 @@
 #include "raft/rejoin.h"
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "raft/high_water_mark.h"
 #include "raft/node.h"
 

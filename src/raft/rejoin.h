@@ -12,10 +12,10 @@
 // - Until it has rejoined, a replica durably bounds the acknowledged entries that its log may have lost.
 #pragma once
 
+#include "base/runtime/event_loop.h"
+#include "base/runtime/task_scope.h"
 #include "raft/host_mark.h"
 #include "raft/membership.h"
-#include "runtime/event_loop.h"
-#include "runtime/task_scope.h"
 
 namespace shoal::raft {
 

@@ -5,9 +5,9 @@
 #include <functional>
 #include <span>
 
-#include "common/error.h"
-#include "common/units.h"
-#include "runtime/loop_usage.h"
+#include "base/common/error.h"
+#include "base/common/units.h"
+#include "base/runtime/loop_usage.h"
 
 namespace shoal {
 

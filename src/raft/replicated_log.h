@@ -6,11 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/result.h"
+#include "base/common/bytes.h"
+#include "base/common/result.h"
+#include "base/runtime/future.h"
+#include "base/runtime/task.h"
 #include "rpc/transport.h"
-#include "runtime/future.h"
-#include "runtime/task.h"
 #include "storage/storage_engine.h"
 
 namespace shoal {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <utility>
 
-#include "runtime/event_loop.h"
+#include "base/runtime/event_loop.h"
 
 namespace shoal::raft {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "proto/raft.pb.h"
 
 namespace shoal::raft {

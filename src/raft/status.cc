@@ -1,6 +1,6 @@
 #include "raft/status.h"
 
-#include "common/version.h"
+#include "base/common/version.h"
 #include "raft/node.h"
 
 namespace shoal::raft {

@@ -2,8 +2,8 @@
 // for the wait for space, whichever leaders receive them.
 #pragma once
 
-#include "layout/protocol_limits.h"
 #include "proto/set_service.pb.h"
+#include "protocol/protocol_limits.h"
 
 namespace shoal {
 

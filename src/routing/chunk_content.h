@@ -2,7 +2,7 @@
 // requests.
 #pragma once
 
-#include "layout/chunk_range.h"
+#include "protocol/chunk_range.h"
 #include "routing/router.h"
 
 namespace shoal {

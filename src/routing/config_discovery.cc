@@ -1,7 +1,7 @@
 #include "routing/config_discovery.h"
 
+#include "base/runtime/async.h"
 #include "routing/node_call.h"
-#include "runtime/async.h"
 
 namespace shoal {
 namespace {

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
+#include "base/runtime/task.h"
 #include "rpc/transport.h"
-#include "runtime/task.h"
 
 namespace shoal {
 

@@ -6,9 +6,9 @@
 
 #include <optional>
 
-#include "layout/client_rules.h"
-#include "layout/placement.h"
 #include "proto/set_service.pb.h"
+#include "protocol/client_rules.h"
+#include "protocol/placement.h"
 
 namespace shoal {
 

@@ -1,7 +1,7 @@
 // Adopts a layout delta that another process sent.
 #pragma once
 
-#include "layout/volume_layout.h"
+#include "protocol/volume_layout.h"
 #include "rpc/transport.h"
 
 namespace shoal {

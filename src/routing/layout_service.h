@@ -1,8 +1,8 @@
 // Answers layout requests from one storage server's view, so that clients never need the configuration store.
 #pragma once
 
-#include "layout/volume_layout.h"
 #include "proto/set_service.pb.h"
+#include "protocol/volume_layout.h"
 #include "rpc/transport.h"
 
 namespace shoal {

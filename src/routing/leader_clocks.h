@@ -1,12 +1,12 @@
 // Converts a time on this process's clock to one on a leader's, from the times in that leader's replies.
-// See server/request_deadlines.h.
+// See server/admission/request_deadlines.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/units.h"
-#include "layout/placement.h"
+#include "base/common/units.h"
 #include "proto/set_service.pb.h"
+#include "protocol/placement.h"
 
 namespace shoal {
 

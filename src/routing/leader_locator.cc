@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-#include "layout/outcome.h"
+#include "base/runtime/timer_queue.h"
+#include "protocol/outcome.h"
 #include "routing/layout_merge.h"
 #include "routing/seed_query.h"
 #include "rpc/message_codec.h"
-#include "runtime/timer_queue.h"
 
 namespace shoal {
 namespace {

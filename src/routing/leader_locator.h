@@ -12,10 +12,10 @@
 #include <set>
 #include <vector>
 
-#include "layout/volume_layout.h"
+#include "base/runtime/async.h"
 #include "proto/set_service.pb.h"
+#include "protocol/volume_layout.h"
 #include "rpc/transport.h"
-#include "runtime/async.h"
 
 namespace shoal {
 

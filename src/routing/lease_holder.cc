@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "common/hash.h"
-#include "common/safety_rule.h"
-#include "layout/lease_names.h"
-#include "layout/proxy_lease_rules.h"
+#include "base/common/hash.h"
+#include "base/common/safety_rule.h"
+#include "protocol/lease_names.h"
+#include "protocol/proxy_lease_rules.h"
 
 namespace shoal {
 namespace {

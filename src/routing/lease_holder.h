@@ -1,5 +1,5 @@
 // The holder's side of read leases: a client's, from owners and proxies, and a proxy's, from owners.
-// server/lease_grantor.h has the other side. This class sends nothing.
+// server/leases/lease_grantor.h has the other side. This class sends nothing.
 //
 // A lease lasts until it is recalled or its lifetime ends, and is valid for one term after the latest renewal
 // of the session with its grantor. Every grant renews that session, so one request makes all leases of a
@@ -16,7 +16,7 @@
 #include <memory>
 #include <vector>
 
-#include "layout/lease_key.h"
+#include "protocol/lease_key.h"
 #include "routing/lease_ref.h"
 #include "routing/leased_read.h"
 #include "routing/router.h"

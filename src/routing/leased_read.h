@@ -3,10 +3,10 @@
 
 #include <string>
 
-#include "common/result.h"
-#include "common/units.h"
-#include "layout/placement.h"
+#include "base/common/result.h"
+#include "base/common/units.h"
 #include "proto/set_service.pb.h"
+#include "protocol/placement.h"
 
 namespace shoal {
 

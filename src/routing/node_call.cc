@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "layout/outcome.h"
+#include "base/runtime/async.h"
+#include "protocol/outcome.h"
 #include "rpc/message_codec.h"
-#include "runtime/async.h"
 
 namespace shoal {
 

@@ -3,9 +3,9 @@
 
 #include <vector>
 
+#include "base/runtime/task.h"
 #include "proto/config.pb.h"
 #include "rpc/transport.h"
-#include "runtime/task.h"
 
 namespace shoal {
 

@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "common/error.h"
-#include "layout/placement.h"
+#include "base/common/error.h"
 #include "proto/set_service.pb.h"
+#include "protocol/placement.h"
 
 namespace shoal {
 

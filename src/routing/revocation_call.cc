@@ -1,6 +1,6 @@
 #include "routing/revocation_call.h"
 
-#include "layout/outcome.h"
+#include "protocol/outcome.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {

@@ -1,9 +1,9 @@
 // Calls of Service::kRevocation.
 #pragma once
 
+#include "base/runtime/task.h"
 #include "proto/credentials.pb.h"
 #include "rpc/transport.h"
-#include "runtime/task.h"
 
 namespace shoal {
 

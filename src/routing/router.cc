@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "routing/call_age.h"
 #include "rpc/message_codec.h"
 

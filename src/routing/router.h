@@ -10,16 +10,16 @@
 #include <optional>
 #include <vector>
 
-#include "layout/outcome.h"
-#include "layout/protocol_limits.h"
-#include "layout/volume_layout.h"
+#include "base/runtime/task.h"
 #include "proto/set_service.pb.h"
+#include "protocol/outcome.h"
+#include "protocol/protocol_limits.h"
+#include "protocol/volume_layout.h"
 #include "routing/description_sender.h"
 #include "routing/leader_clocks.h"
 #include "routing/leader_locator.h"
 #include "routing/stalled_handoffs.h"
 #include "rpc/transport.h"
-#include "runtime/task.h"
 
 namespace shoal {
 

@@ -1,8 +1,8 @@
 #include "routing/seed_query.h"
 
+#include "base/runtime/task_scope.h"
 #include "proto/set_service.pb.h"
 #include "rpc/message_codec.h"
-#include "runtime/task_scope.h"
 
 namespace shoal {
 namespace {

@@ -5,8 +5,8 @@
 
 #include <set>
 
+#include "base/runtime/task.h"
 #include "rpc/transport.h"
-#include "runtime/task.h"
 
 namespace shoal {
 

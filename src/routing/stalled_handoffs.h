@@ -3,10 +3,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "common/result.h"
-#include "layout/slot_map.h"
+#include "base/common/result.h"
+#include "base/runtime/event_loop.h"
 #include "proto/set_service.pb.h"
-#include "runtime/event_loop.h"
+#include "protocol/slot_map.h"
 
 namespace shoal {
 

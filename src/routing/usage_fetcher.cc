@@ -1,6 +1,6 @@
 #include "routing/usage_fetcher.h"
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 
 namespace shoal {
 namespace {

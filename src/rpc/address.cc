@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <charconv>
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 
 namespace shoal {
 namespace {

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "rpc/transport.h"
 
 namespace shoal {

@@ -1,6 +1,6 @@
 #include "rpc/admission_signal.h"
 
-#include "common/big_endian.h"
+#include "base/common/big_endian.h"
 
 namespace shoal {
 namespace {

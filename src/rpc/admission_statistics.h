@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "common/units.h"
+#include "base/common/units.h"
 
 namespace shoal {
 

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "rpc/transport.h"
 
 namespace shoal {

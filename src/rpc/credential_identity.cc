@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 #include "proto/credentials.pb.h"
 
 namespace shoal {

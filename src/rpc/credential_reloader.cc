@@ -1,9 +1,9 @@
 #include "rpc/credential_reloader.h"
 
-#include "common/escape.h"
+#include "base/common/escape.h"
+#include "base/runtime/async.h"
+#include "base/runtime/reload_check.h"
 #include "rpc/connection.h"
-#include "runtime/async.h"
-#include "runtime/reload_check.h"
 
 namespace shoal {
 

@@ -6,8 +6,8 @@
 #include <functional>
 #include <string>
 
+#include "base/runtime/task_scope.h"
 #include "rpc/transport_context.h"
-#include "runtime/task_scope.h"
 
 namespace shoal {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "common/escape.h"
-#include "common/hash.h"
+#include "base/common/escape.h"
+#include "base/common/hash.h"
+#include "base/runtime/whole_file.h"
 #include "rpc/certificate.h"
-#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 #include "rpc/frame_parser.h"
 
-#include "common/big_endian.h"
-#include "common/bulk_memory.h"
+#include "base/common/big_endian.h"
+#include "base/common/bulk_memory.h"
 
 namespace shoal {
 

@@ -1,6 +1,6 @@
 #include "rpc/host_resolver.h"
 
-#include "common/thread.h"
+#include "base/common/thread.h"
 
 namespace shoal {
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <optional>
 
-#include "runtime/event_loop.h"
+#include "base/runtime/event_loop.h"
 
 namespace shoal {
 

@@ -1,7 +1,7 @@
 #include "rpc/pending_calls.h"
 
+#include "base/runtime/timer_queue.h"
 #include "rpc/admission_client.h"
-#include "runtime/timer_queue.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 #include "rpc/revocation_list.h"
 
-#include "common/hash.h"
+#include "base/common/hash.h"
 
 namespace shoal {
 

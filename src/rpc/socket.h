@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/runtime/file_descriptor.h"
 #include "rpc/address.h"
-#include "runtime/file_descriptor.h"
 
 namespace shoal {
 

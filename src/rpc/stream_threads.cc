@@ -2,7 +2,7 @@
 
 #include <system_error>
 
-#include "runtime/event_loop_thread.h"
+#include "base/runtime/event_loop_thread.h"
 
 namespace shoal {
 

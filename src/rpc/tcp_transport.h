@@ -7,10 +7,10 @@
 #include <functional>
 #include <memory>
 
+#include "base/runtime/asio_event_loop.h"
 #include "rpc/credentials.h"
 #include "rpc/host_resolver.h"
 #include "rpc/transport.h"
-#include "runtime/asio_event_loop.h"
 
 namespace shoal {
 

@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/result.h"
+#include "base/common/bytes.h"
+#include "base/common/result.h"
+#include "base/runtime/future.h"
 #include "rpc/admission_statistics.h"
-#include "runtime/future.h"
 
 namespace shoal {
 

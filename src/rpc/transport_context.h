@@ -9,10 +9,10 @@
 #include <optional>
 #include <string>
 
+#include "base/runtime/worker_pool.h"
 #include "rpc/io_scheduler.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tcp_transport.h"
-#include "runtime/worker_pool.h"
 
 namespace shoal {
 

@@ -9,9 +9,9 @@
 #include <span>
 #include <string_view>
 
-#include "common/bulk_memory.h"
-#include "common/bytes.h"
-#include "runtime/disk.h"
+#include "base/common/bulk_memory.h"
+#include "base/common/bytes.h"
+#include "base/runtime/disk.h"
 
 namespace shoal::storage {
 

@@ -1,6 +1,6 @@
 #include "storage/applied_state.h"
 
-#include "storage/index_keys.h"
+#include "storage/index/index_keys.h"
 
 namespace shoal::storage {
 

@@ -3,8 +3,8 @@
 #pragma once
 
 #include "proto/storage.pb.h"
-#include "storage/blob_catalog.h"
-#include "storage/read_pins.h"
+#include "storage/blob/blob_catalog.h"
+#include "storage/blob/read_pins.h"
 
 namespace shoal::storage {
 

@@ -4,8 +4,8 @@
 #include <concepts>
 #include <utility>
 
-#include "common/big_endian.h"
-#include "common/bytes.h"
+#include "base/common/big_endian.h"
+#include "base/common/bytes.h"
 
 namespace shoal::storage {
 

@@ -7,9 +7,9 @@
 #include <set>
 #include <type_traits>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
+#include "storage/log/sync_latencies.h"
 #include "storage/storage_engine.h"
-#include "storage/sync_latencies.h"
 
 namespace shoal::storage {
 

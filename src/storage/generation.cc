@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "storage/space_monitor.h"
+#include "storage/space/space_monitor.h"
 
 namespace shoal::storage {
 namespace {

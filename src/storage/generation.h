@@ -4,10 +4,10 @@
 
 #include <deque>
 
-#include "storage/blob_reader.h"
+#include "storage/blob/blob_reader.h"
 #include "storage/generation_files.h"
-#include "storage/segmented_log.h"
-#include "storage/space_reclaimer.h"
+#include "storage/log/segmented_log.h"
+#include "storage/space/space_reclaimer.h"
 #include "storage/state_batch.h"
 
 namespace shoal::storage {

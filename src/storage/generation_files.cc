@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <array>
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 #include "storage/applied_state.h"
-#include "storage/index_keys.h"
-#include "storage/log_recovery.h"
+#include "storage/index/index_keys.h"
+#include "storage/log/log_recovery.h"
 #include "storage/state_batch.h"
 
 namespace shoal::storage {

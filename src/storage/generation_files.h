@@ -3,9 +3,9 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "storage/blob_catalog.h"
-#include "storage/log_directory.h"
-#include "storage/segment_allocator.h"
+#include "storage/blob/blob_catalog.h"
+#include "storage/log/log_directory.h"
+#include "storage/log/segment_allocator.h"
 
 namespace shoal::storage {
 

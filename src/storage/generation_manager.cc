@@ -1,6 +1,6 @@
 #include "storage/generation_manager.h"
 
-#include "storage/space_monitor.h"
+#include "storage/space/space_monitor.h"
 
 namespace shoal::storage {
 

@@ -1,9 +1,9 @@
 #include "storage/state_batch.h"
 
-#include "common/escape.h"
-#include "common/hash.h"
+#include "base/common/escape.h"
+#include "base/common/hash.h"
 #include "storage/byte_reader.h"
-#include "storage/index_keys.h"
+#include "storage/index/index_keys.h"
 #include "storage/store.h"
 
 namespace shoal::storage {

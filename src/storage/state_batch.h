@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "storage/index.h"
-#include "storage/segment_files.h"
+#include "storage/index/index.h"
+#include "storage/log/segment_files.h"
 
 namespace shoal::storage {
 

@@ -1,13 +1,13 @@
 #include "storage/storage_engine.h"
 
-#include "common/escape.h"
-#include "common/hash.h"
+#include "base/common/escape.h"
+#include "base/common/hash.h"
 #include "storage/checkpoint.h"
 #include "storage/engine_startup.h"
 #include "storage/generation_manager.h"
-#include "storage/index_keys.h"
+#include "storage/index/index_keys.h"
 #include "storage/scrubber.h"
-#include "storage/space_monitor.h"
+#include "storage/space/space_monitor.h"
 
 namespace shoal {
 namespace storage {

@@ -15,10 +15,10 @@
 #include <string>
 #include <vector>
 
+#include "base/runtime/disk.h"
+#include "base/runtime/task.h"
 #include "proto/raft.pb.h"
-#include "runtime/disk.h"
-#include "runtime/task.h"
-#include "storage/log_entry.h"
+#include "storage/log/log_entry.h"
 #include "storage/storage_options.h"
 #include "storage/store.h"
 

@@ -15,11 +15,11 @@
 #include <string_view>
 #include <vector>
 
-#include "common/bytes.h"
-#include "common/result.h"
-#include "runtime/future.h"
-#include "runtime/task.h"
-#include "storage/index.h"
+#include "base/common/bytes.h"
+#include "base/common/result.h"
+#include "base/runtime/future.h"
+#include "base/runtime/task.h"
+#include "storage/index/index.h"
 
 namespace shoal {
 

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 
-#include "common/big_endian.h"
-#include "common/hash.h"
-#include "storage/segment_files.h"
+#include "base/common/big_endian.h"
+#include "base/common/hash.h"
+#include "storage/log/segment_files.h"
 #include "storage/storage_engine.h"
 
 namespace shoal::storage {

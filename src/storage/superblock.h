@@ -4,8 +4,8 @@
 
 #include <memory>
 
+#include "base/runtime/disk.h"
 #include "proto/storage.pb.h"
-#include "runtime/disk.h"
 
 namespace shoal::storage {
 

@@ -5,9 +5,9 @@
 #include <future>
 #include <sstream>
 
-#include "client/file_locks.h"
+#include "base/common/version.h"
+#include "client/locks/file_locks.h"
 #include "cluster/cluster_fixture.h"
-#include "common/version.h"
 
 namespace shoal {
 namespace {

@@ -2,9 +2,9 @@
 #include <fstream>
 #include <regex>
 
+#include "base/common/units.h"
+#include "base/runtime/whole_file.h"
 #include "cluster/command_runner.h"
-#include "common/units.h"
-#include "runtime/whole_file.h"
 #include "support/temporary_directory.h"
 
 namespace shoal {

@@ -8,7 +8,7 @@
 #include <array>
 #include <future>
 
-#include "common/check.h"
+#include "base/common/check.h"
 
 namespace shoal {
 namespace {

@@ -3,10 +3,10 @@
 
 #include <regex>
 
+#include "base/runtime/whole_file.h"
+#include "base/settings/admin_settings.h"
 #include "cluster/cluster_fixture.h"
 #include "rpc/address.h"
-#include "runtime/whole_file.h"
-#include "settings/admin_settings.h"
 
 namespace shoal {
 namespace {

@@ -1,9 +1,9 @@
 #include <fstream>
 
+#include "base/settings/admin_settings.h"
 #include "cluster/cluster_fixture.h"
 #include "cluster/credential_files.h"
 #include "routing/revocation_call.h"
-#include "settings/admin_settings.h"
 #include "support/wait_until.h"
 
 namespace shoal {

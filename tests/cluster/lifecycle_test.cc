@@ -4,9 +4,9 @@
 #include <fstream>
 #include <future>
 
+#include "base/runtime/whole_file.h"
 #include "cluster/cluster_fixture.h"
 #include "rpc/socket.h"
-#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {

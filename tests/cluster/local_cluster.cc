@@ -9,8 +9,8 @@
 #include <iostream>
 #include <thread>
 
-#include "common/units.h"
-#include "runtime/file_descriptor.h"
+#include "base/common/units.h"
+#include "base/runtime/file_descriptor.h"
 
 namespace shoal {
 namespace {

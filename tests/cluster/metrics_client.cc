@@ -3,9 +3,9 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <regex>
 
+#include "base/runtime/whole_file.h"
+#include "base/settings/client_settings.h"
 #include "rpc/address.h"
-#include "runtime/whole_file.h"
-#include "settings/client_settings.h"
 
 namespace shoal {
 namespace {

@@ -1,9 +1,9 @@
 #include <fstream>
 #include <future>
 
+#include "base/common/version.h"
 #include "cluster/metrics_client.h"
 #include "cluster/test_client.h"
-#include "common/version.h"
 #include "support/result_matchers.h"
 
 namespace shoal {

@@ -1,8 +1,8 @@
 // Requests with the credential of a read-only client, whose clock is ahead of the sets' clocks.
+#include "base/settings/admin_settings.h"
 #include "cluster/cluster_fixture.h"
 #include "cluster/credential_files.h"
 #include "routing/router.h"
-#include "settings/admin_settings.h"
 
 namespace shoal {
 namespace {

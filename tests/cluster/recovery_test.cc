@@ -2,8 +2,8 @@
 #include <absl/strings/str_replace.h>
 #include <future>
 
+#include "base/runtime/whole_file.h"
 #include "cluster/cluster_fixture.h"
-#include "runtime/whole_file.h"
 
 namespace shoal {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <fstream>
 
+#include "base/runtime/host_memory.h"
 #include "cluster/cluster_fixture.h"
-#include "runtime/host_memory.h"
-#include "storage/rocksdb_index.h"
+#include "storage/index/rocksdb_index.h"
 
 namespace shoal {
 namespace {

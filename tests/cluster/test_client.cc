@@ -3,9 +3,9 @@
 #include <random>
 #include <set>
 
-#include "common/hash.h"
-#include "runtime/async.h"
-#include "settings/client_settings.h"
+#include "base/common/hash.h"
+#include "base/runtime/async.h"
+#include "base/settings/client_settings.h"
 
 namespace shoal {
 namespace {

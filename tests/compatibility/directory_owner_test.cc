@@ -4,10 +4,10 @@
 #include <fstream>
 #include <map>
 
+#include "base/settings/admin_settings.h"
 #include "cluster/local_cluster.h"
 #include "compatibility/fixtures.h"
 #include "rpc/credentials.h"
-#include "settings/admin_settings.h"
 
 namespace shoal {
 namespace {

@@ -9,9 +9,9 @@
 #include <cerrno>
 #include <thread>
 
+#include "base/common/check.h"
+#include "base/runtime/file_descriptor.h"
 #include "cluster/local_cluster.h"
-#include "common/check.h"
-#include "runtime/file_descriptor.h"
 
 namespace shoal {
 

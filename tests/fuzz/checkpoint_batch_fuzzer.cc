@@ -1,8 +1,8 @@
 // The input is a checkpoint batch without its checksum. A batch that is accepted must encode to itself.
 #include <cstdint>
 
-#include "common/big_endian.h"
-#include "common/hash.h"
+#include "base/common/big_endian.h"
+#include "base/common/hash.h"
 #include "storage/state_batch.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

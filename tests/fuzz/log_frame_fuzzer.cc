@@ -2,8 +2,8 @@
 // A frame that is accepted must encode to the same metadata.
 #include <cstdint>
 
-#include "common/hash.h"
-#include "storage/log_frame.h"
+#include "base/common/hash.h"
+#include "storage/log/log_frame.h"
 
 namespace shoal::storage {
 namespace {

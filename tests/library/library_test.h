@@ -3,8 +3,8 @@
 
 #include <set>
 
+#include "base/common/units.h"
 #include "cluster/local_cluster.h"
-#include "common/units.h"
 #include "shoal/shoal.h"
 
 namespace shoal {

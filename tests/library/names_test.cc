@@ -1,9 +1,9 @@
 #include <atomic>
 #include <thread>
 
+#include "base/settings/client_settings.h"
 #include "library/library_test.h"
 #include "rpc/credentials.h"
-#include "settings/client_settings.h"
 #include "support/result_matchers.h"
 
 namespace shoal {

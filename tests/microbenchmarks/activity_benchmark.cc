@@ -2,8 +2,8 @@
 #include <chrono>
 #include <random>
 
-#include "admin/activity_survey.h"
-#include "server/activity_tracker.h"
+#include "server/service/activity_tracker.h"
+#include "tools/admin/activity_survey.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Measures the scheduling primitives of AsioEventLoop, and the round trip through a WorkerPool.
-#include "runtime/async.h"
-#include "runtime/worker_pool.h"
+#include "base/runtime/async.h"
+#include "base/runtime/worker_pool.h"
 
 namespace shoal {
 namespace {

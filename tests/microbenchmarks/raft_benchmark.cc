@@ -9,11 +9,11 @@
 #include <future>
 #include <thread>
 
+#include "base/runtime/async.h"
+#include "base/runtime/local_disk.h"
 #include "raft/replica.h"
 #include "rpc/tcp_transport.h"
-#include "runtime/async.h"
-#include "runtime/local_disk.h"
-#include "storage/rocksdb_index.h"
+#include "storage/index/rocksdb_index.h"
 #include "storage/storage_engine.h"
 
 namespace shoal {

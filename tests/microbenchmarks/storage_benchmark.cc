@@ -8,11 +8,11 @@
 #include <filesystem>
 #include <fstream>
 
-#include "common/big_endian.h"
-#include "common/hash.h"
-#include "runtime/async.h"
-#include "runtime/local_disk.h"
-#include "storage/rocksdb_index.h"
+#include "base/common/big_endian.h"
+#include "base/common/hash.h"
+#include "base/runtime/async.h"
+#include "base/runtime/local_disk.h"
+#include "storage/index/rocksdb_index.h"
 #include "storage/storage_engine.h"
 
 namespace shoal {

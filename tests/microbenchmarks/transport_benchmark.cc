@@ -10,9 +10,9 @@
 #include <fstream>
 #include <thread>
 
+#include "base/runtime/async.h"
 #include "rpc/address.h"
 #include "rpc/tcp_transport.h"
-#include "runtime/async.h"
 
 namespace shoal {
 namespace {

@@ -8,9 +8,9 @@
 #include <array>
 #include <thread>
 
+#include "base/settings/client_settings.h"
 #include "cluster/test_client.h"
 #include "mount/mount_test.h"
-#include "settings/client_settings.h"
 
 namespace shoal::mount_test {
 namespace {

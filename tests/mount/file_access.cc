@@ -8,7 +8,7 @@
 
 #include <cerrno>
 
-#include "common/check.h"
+#include "base/common/check.h"
 
 namespace shoal::mount_test {
 namespace {

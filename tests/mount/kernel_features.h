@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "common/check.h"
+#include "base/common/check.h"
 
 namespace shoal::mount_test {
 

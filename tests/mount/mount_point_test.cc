@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "mount/permissions_test.h"
 
 namespace shoal::mount_test {

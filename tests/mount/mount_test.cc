@@ -6,7 +6,7 @@
 #include <cstdlib>
 #include <regex>
 
-#include "common/check.h"
+#include "base/common/check.h"
 #include "mount/kernel_features.h"
 
 namespace shoal::mount_test {

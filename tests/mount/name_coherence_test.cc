@@ -6,8 +6,8 @@
 #include <barrier>
 #include <thread>
 
+#include "base/common/units.h"
 #include "cluster/metrics_client.h"
-#include "common/units.h"
 #include "mount/permissions_test.h"
 #include "posix/acl.h"
 

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "mount/file_access.h"
 #include "mount/mount_test.h"
 

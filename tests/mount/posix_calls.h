@@ -12,7 +12,7 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/file_descriptor.h"
+#include "base/runtime/file_descriptor.h"
 
 namespace shoal::mount_test {
 

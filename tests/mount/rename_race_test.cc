@@ -5,7 +5,7 @@
 #include <list>
 #include <thread>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {

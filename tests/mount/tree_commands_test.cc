@@ -5,10 +5,10 @@
 #include <map>
 #include <regex>
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 #include "mount/permissions_test.h"
 #include "posix/acl.h"
-#include "tree/copy_endpoint.h"
+#include "tools/tree/copy_endpoint.h"
 
 namespace shoal::mount_test {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "mount/mount_test.h"
 
 namespace shoal::mount_test {

@@ -11,7 +11,7 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
+#include "base/common/result.h"
 #include "promises/mapping.h"
 
 namespace shoal::promises {

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <memory>
 
-#include "common/result.h"
-#include "common/units.h"
+#include "base/common/result.h"
+#include "base/common/units.h"
 
 namespace shoal::promises {
 

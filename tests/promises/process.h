@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "common/result.h"
-#include "common/units.h"
+#include "base/common/result.h"
+#include "base/common/units.h"
 
 namespace shoal::promises {
 

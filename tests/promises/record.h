@@ -11,8 +11,8 @@
 #include <string_view>
 #include <vector>
 
-#include "common/result.h"
-#include "common/units.h"
+#include "base/common/result.h"
+#include "base/common/units.h"
 
 namespace shoal::promises {
 

@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <vector>
 
-#include "common/result.h"
-#include "common/units.h"
+#include "base/common/result.h"
+#include "base/common/units.h"
 
 namespace shoal::promises {
 

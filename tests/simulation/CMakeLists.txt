@@ -1,7 +1,7 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "(/main|_test|_scenarios)\\.cc$")
 add_library(shoal_simulation STATIC ${sources})
-target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_admin shoal_posix shoal_config shoal_server
+target_link_libraries(shoal_simulation PUBLIC shoal_simulator shoal_fsck shoal_posix shoal_config shoal_server
                       PRIVATE shoal_warnings)
 
 file(GLOB scenario_sources CONFIGURE_DEPENDS *_scenarios.cc)

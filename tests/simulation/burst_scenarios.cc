@@ -1,8 +1,8 @@
 // Many clients transfer more file content at once than a server's admission budget.
 #include <algorithm>
 
-#include "client/page_lease.h"
-#include "layout/protocol_limits.h"
+#include "client/cache/page_lease.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

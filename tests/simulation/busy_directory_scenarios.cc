@@ -1,5 +1,5 @@
 // A directory that many clients change does not load its home.
-#include "client/proxy_caller.h"
+#include "client/cache/proxy_caller.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

@@ -1,10 +1,10 @@
 #include "simulation/cluster.h"
 
-#include "admin/config_server_change.h"
-#include "admin/fsck.h"
+#include "base/runtime/async.h"
 #include "rpc/address.h"
-#include "runtime/async.h"
 #include "simulation/failure.h"
+#include "tools/admin/config_server_change.h"
+#include "tools/fsck/fsck.h"
 
 namespace shoal::simulation {
 namespace {

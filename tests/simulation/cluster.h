@@ -5,12 +5,12 @@
 #include <deque>
 #include <vector>
 
-#include "admin/admin_client.h"
-#include "admin/disk_confirmation.h"
 #include "client/client.h"
-#include "config/config_server.h"
-#include "server/storage_server.h"
+#include "control/config/config_server.h"
+#include "server/service/storage_server.h"
 #include "simulator/simulation.h"
+#include "tools/admin/admin_client.h"
+#include "tools/admin/disk_confirmation.h"
 
 namespace shoal::simulation {
 

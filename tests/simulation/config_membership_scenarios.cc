@@ -1,11 +1,11 @@
 // The members of the configuration store change, and no storage server's setting does.
 #include <fmt/ranges.h>
 
-#include "admin/silent_set_check.h"
-#include "config/server_monitor.h"
+#include "control/config/server_monitor.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
+#include "tools/admin/silent_set_check.h"
 
 namespace shoal::simulation {
 namespace {

@@ -1,7 +1,7 @@
 // Many clients that change one record, and the batches in which a leader serves them.
 #include <functional>
 
-#include "layout/stripes.h"
+#include "protocol/stripes.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

@@ -1,6 +1,6 @@
 // A structure-aware fuzzer for the set service: it repeats the requests of a real workload with wrong fields.
 // A valid request may damage files, so only this is checked: no server crashes, and every set stays healthy.
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "rpc/message_codec.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

@@ -1,12 +1,12 @@
 // Once an eviction has returned, its client answers no call and changes nothing, and others get its files.
-#include "admin/activity_survey.h"
-#include "admin/client_eviction.h"
-#include "client/file_locks.h"
-#include "client/page_lease.h"
+#include "client/cache/page_lease.h"
+#include "client/locks/file_locks.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
+#include "tools/admin/activity_survey.h"
+#include "tools/admin/client_eviction.h"
 
 namespace shoal::simulation {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "common/result.h"
+#include "base/common/result.h"
 
 namespace shoal::simulation {
 

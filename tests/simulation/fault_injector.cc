@@ -2,7 +2,7 @@
 
 #include <fmt/ranges.h>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 #include "simulation/failure.h"
 
 namespace shoal::simulation {

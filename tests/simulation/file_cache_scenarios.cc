@@ -2,10 +2,10 @@
 #include <linux/posix_acl.h>
 #include <unistd.h>
 
-#include "client/page_lease.h"
-#include "layout/file_cache_rules.h"
-#include "layout/protocol_limits.h"
+#include "client/cache/page_lease.h"
 #include "posix/acl.h"
+#include "protocol/file_cache_rules.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

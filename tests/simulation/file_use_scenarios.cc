@@ -1,7 +1,7 @@
 // A closed, unlinked file is freed within 10 s and an open one is kept, whichever leader recorded their uses.
 #include <set>
 
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

@@ -1,10 +1,10 @@
 // A move never stops the volume or its growth, and a handoff frees no open file.
-#include "layout/protocol_limits.h"
-#include "migration/move_state.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
+#include "state/migration/move_state.h"
 
 namespace shoal::simulation {
 namespace {

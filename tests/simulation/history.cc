@@ -1,6 +1,6 @@
 #include "simulation/history.h"
 
-#include "common/escape.h"
+#include "base/common/escape.h"
 
 namespace shoal::simulation {
 namespace {

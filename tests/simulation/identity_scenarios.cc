@@ -1,8 +1,8 @@
 // Servers that start with the data directory or the name of another.
-#include "admin/stop_check.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
+#include "tools/admin/stop_check.h"
 
 namespace shoal::simulation {
 namespace {

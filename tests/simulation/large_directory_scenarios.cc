@@ -1,5 +1,5 @@
 // A narrow directory that grows to several pages, because another set is down.
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

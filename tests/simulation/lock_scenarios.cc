@@ -1,7 +1,7 @@
 #include <list>
 
-#include "client/handle_locks.h"
-#include "layout/protocol_limits.h"
+#include "client/locks/handle_locks.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"

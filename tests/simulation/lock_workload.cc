@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <map>
 
-#include "client/file_locks.h"
+#include "client/locks/file_locks.h"
 
 namespace shoal::simulation {
 namespace {

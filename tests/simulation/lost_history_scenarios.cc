@@ -1,13 +1,13 @@
 // Revivals from a member that has missed changes which other sets have seen.
-#include "admin/fsck.h"
-#include "admin/fsck/name_repair.h"
-#include "layout/protocol_limits.h"
-#include "layout/revivals.h"
+#include "protocol/protocol_limits.h"
+#include "protocol/revivals.h"
 #include "rpc/message_codec.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
+#include "tools/fsck/fsck.h"
+#include "tools/fsck/name_repair.h"
 
 namespace shoal::simulation {
 namespace {

@@ -5,7 +5,7 @@
 #include <map>
 #include <regex>
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "simulation/seed_runner.h"
 
 namespace shoal::simulation {

@@ -1,7 +1,7 @@
 // Requests that no client of this release sends, and that corrupt-requests cannot produce.
 #include <google/protobuf/unknown_field_set.h>
 
-#include "layout/outcome.h"
+#include "protocol/outcome.h"
 #include "rpc/message_codec.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

@@ -1,5 +1,5 @@
 // A set delays the renewals of a page lease, because it commits nothing and has an overdue proposal.
-#include "client/page_lease.h"
+#include "client/cache/page_lease.h"
 #include "rpc/frame.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

@@ -1,8 +1,8 @@
 // Races and failures of the leases that clients hold through proxies.
-#include "client/file_locks.h"
-#include "layout/file_lock_rules.h"
-#include "layout/protocol_limits.h"
-#include "server/lease_proxy.h"
+#include "client/locks/file_locks.h"
+#include "protocol/file_lock_rules.h"
+#include "protocol/protocol_limits.h"
+#include "server/leases/lease_proxy.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"

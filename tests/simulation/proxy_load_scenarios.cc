@@ -1,9 +1,9 @@
 // Which requests shared and private keys cause, and what proxies pass on to their clients.
-#include "admin/client_eviction.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
+#include "tools/admin/client_eviction.h"
 
 namespace shoal::simulation {
 namespace {

@@ -1,8 +1,8 @@
 #include "simulation/proxy_test_bed.h"
 
-#include "client/proxy_caller.h"
+#include "client/cache/proxy_caller.h"
 #include "routing/lease_holder.h"
-#include "server/lease_grantor.h"
+#include "server/leases/lease_grantor.h"
 #include "simulation/failure.h"
 
 namespace shoal::simulation {

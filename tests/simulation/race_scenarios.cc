@@ -1,4 +1,4 @@
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

@@ -1,5 +1,5 @@
 // A read-only client keeps renewing a page lease, and releases no page.
-#include "client/page_lease.h"
+#include "client/cache/page_lease.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"

@@ -1,6 +1,6 @@
 #include <set>
 
-#include "config/configuration.h"
+#include "control/config/configuration.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

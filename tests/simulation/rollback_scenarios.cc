@@ -1,8 +1,8 @@
 // Disks that go back in time, become unreadable, or hold another state than their peers.
-#include "namespace/records.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
+#include "state/namespace/records.h"
 
 namespace shoal::simulation {
 namespace {

@@ -1,10 +1,10 @@
 // All members of set 3 are down, and the work of sets 1 and 2 goes on.
-#include "layout/protocol_limits.h"
-#include "namespace/stripe_state.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal::simulation {
 namespace {

@@ -1,5 +1,5 @@
 // Short leases, and the leases on missing names.
-#include "layout/short_lease_rules.h"
+#include "protocol/short_lease_rules.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

@@ -1,8 +1,8 @@
 // Failovers do not restart the wait for a client that is cut off, nor shorten it for a live one.
-#include "client/file_locks.h"
-#include "client/page_lease.h"
-#include "layout/file_lock_rules.h"
-#include "layout/protocol_limits.h"
+#include "client/cache/page_lease.h"
+#include "client/locks/file_locks.h"
+#include "protocol/file_lock_rules.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"

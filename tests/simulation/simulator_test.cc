@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 #include "simulator/simulation.h"
 
 namespace shoal::simulator {

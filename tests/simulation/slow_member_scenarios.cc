@@ -1,7 +1,7 @@
 // One slow member does not slow its set's clients, and a fault that is not one member's moves no leader.
 #include <algorithm>
 
-#include "layout/member_status.h"
+#include "protocol/member_status.h"
 #include "rpc/frame.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"

@@ -1,10 +1,10 @@
 // Full volumes: reuse of freed space, refusals, early removal of unlinked files, and the reported usage.
-#include "layout/protocol_limits.h"
-#include "namespace/extents.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
+#include "state/namespace/extents.h"
 
 namespace shoal::simulation {
 namespace {

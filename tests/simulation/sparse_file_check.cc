@@ -1,6 +1,6 @@
 #include "simulation/sparse_file_check.h"
 
-#include "layout/stripes.h"
+#include "protocol/stripes.h"
 #include "simulation/failure.h"
 
 namespace shoal::simulation {

@@ -1,10 +1,10 @@
 // Writes beyond the first chunk that stall between their requests, and the space of their chunks.
-#include "layout/protocol_limits.h"
-#include "namespace/stripe_state.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal::simulation {
 namespace {

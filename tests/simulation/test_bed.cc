@@ -1,11 +1,11 @@
 #include "simulation/test_bed.h"
 
-#include "admin/fsck/name_repair.h"
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/linearizability_checker.h"
 #include "simulation/operation_executor.h"
 #include "simulation/sparse_file_check.h"
+#include "tools/fsck/name_repair.h"
 
 namespace shoal::simulation {
 namespace {

@@ -3,7 +3,7 @@
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
-#include "tree/tree_removal.h"
+#include "tools/tree/tree_removal.h"
 
 namespace shoal::simulation {
 namespace {

@@ -1,8 +1,8 @@
 // An open file outlives its unlink and an outage of its holder of under 20 s, however it was opened.
-#include "client/file_cache.h"
-#include "client/file_watches.h"
-#include "client/proxy_caller.h"
-#include "layout/protocol_limits.h"
+#include "client/cache/file_cache.h"
+#include "client/cache/file_watches.h"
+#include "client/cache/proxy_caller.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"

@@ -1,4 +1,4 @@
-#include "server/directory_widener.h"
+#include "server/directories/directory_widener.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 #include "simulation/cluster.h"
 #include "simulation/lock_workload.h"
 #include "simulation/namespace_workload.h"

@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/disk.h"
+#include "base/runtime/disk.h"
 #include "simulator/random.h"
 
 namespace shoal::simulator {

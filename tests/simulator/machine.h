@@ -5,8 +5,8 @@
 #include <memory>
 #include <vector>
 
-#include "runtime/host_memory.h"
-#include "runtime/task_scope.h"
+#include "base/runtime/host_memory.h"
+#include "base/runtime/task_scope.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_transport.h"
 

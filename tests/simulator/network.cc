@@ -1,6 +1,6 @@
 #include "simulator/network.h"
 
-#include "common/hash.h"
+#include "base/common/hash.h"
 #include "simulator/simulated_transport.h"
 
 namespace shoal::simulator {

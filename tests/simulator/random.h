@@ -5,8 +5,8 @@
 #include <iterator>
 #include <random>
 
-#include "common/check.h"
-#include "common/units.h"
+#include "base/common/check.h"
+#include "base/common/units.h"
 
 namespace shoal::simulator {
 

@@ -8,7 +8,7 @@
 #include <queue>
 #include <vector>
 
-#include "runtime/event_loop.h"
+#include "base/runtime/event_loop.h"
 #include "simulator/random.h"
 
 namespace shoal::simulator {

@@ -3,7 +3,7 @@
 #include <cerrno>
 #include <set>
 
-#include "runtime/local_file.h"
+#include "base/runtime/local_file.h"
 
 namespace shoal::simulator {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 
-#include "runtime/disk.h"
+#include "base/runtime/disk.h"
 #include "simulator/disk_image.h"
 #include "simulator/simulated_event_loop.h"
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/event_loop.h"
+#include "base/runtime/event_loop.h"
 #include "simulator/scheduler.h"
 
 namespace shoal::simulator {

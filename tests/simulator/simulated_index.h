@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "simulator/random.h"
-#include "storage/index.h"
+#include "storage/index/index.h"
 
 namespace shoal::simulator {
 

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "common/result.h"
+#include "base/common/result.h"
 
 namespace shoal {
 

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string>
 
-#include "common/check.h"
+#include "base/common/check.h"
 
 namespace shoal {
 

@@ -3,8 +3,8 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "runtime/asio_event_loop.h"
-#include "runtime/async.h"
+#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/async.h"
 
 namespace shoal {
 

@@ -1,6 +1,6 @@
 #include "test_set/memory_store.h"
 
-#include "runtime/asio_event_loop.h"
+#include "base/runtime/asio_event_loop.h"
 
 namespace shoal {
 namespace {

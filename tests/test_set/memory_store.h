@@ -5,7 +5,7 @@
 #include <set>
 #include <vector>
 
-#include "namespace/read_set.h"
+#include "state/namespace/read_set.h"
 #include "storage/store.h"
 
 namespace shoal {

@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
-#include "common/escape.h"
-#include "namespace/records.h"
+#include "base/common/escape.h"
+#include "state/namespace/records.h"
 #include "test_set/memory_store.h"
 
 namespace shoal {

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "namespace/records.h"
-#include "server/operation.h"
+#include "server/service/operation.h"
+#include "state/namespace/records.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

@@ -3,8 +3,8 @@
 #include <google/protobuf/text_format.h>
 
 #include "routing/chunk_content.h"
-#include "server/record_reads.h"
-#include "server/request_validation.h"
+#include "server/admission/request_validation.h"
+#include "server/service/record_reads.h"
 #include "test_set/read_set_check.h"
 
 namespace shoal {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "routing/router.h"
-#include "server/set_state_machine.h"
+#include "server/service/set_state_machine.h"
 #include "test_set/memory_store.h"
 
 namespace shoal {

@@ -3,9 +3,9 @@
 #include <ranges>
 #include <set>
 
+#include "base/common/safety_rule.h"
 #include "client/session.h"
-#include "common/safety_rule.h"
-#include "layout/inode_version.h"
+#include "protocol/inode_version.h"
 
 namespace shoal {
 namespace {

@@ -8,9 +8,9 @@
 
 #include <deque>
 
-#include "client/short_lease_cache.h"
+#include "base/runtime/async.h"
+#include "client/cache/short_lease_cache.h"
 #include "client/walk/walk_profile.h"
-#include "runtime/async.h"
 
 namespace shoal {
 

@@ -1,6 +1,6 @@
 #include "client/walk/lookup_predictor.h"
 
-#include "common/hash.h"
+#include "base/common/hash.h"
 
 namespace shoal {
 namespace {

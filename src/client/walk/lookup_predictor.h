@@ -9,8 +9,8 @@
 
 #include <memory>
 
+#include "base/common/generation_cache.h"
 #include "client/walk/walk_profile.h"
-#include "common/generation_cache.h"
 
 namespace shoal {
 

@@ -1,6 +1,6 @@
 #include "client/walk/walk_prefetcher.h"
 
-#include "client/directory_stream.h"
+#include "client/names/directory_stream.h"
 #include "client/session.h"
 
 namespace shoal {

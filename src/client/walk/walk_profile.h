@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/walk/listed_entries.h"
-#include "layout/batch_limits.h"
+#include "protocol/batch_limits.h"
 
 namespace shoal {
 

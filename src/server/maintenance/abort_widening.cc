@@ -1,6 +1,6 @@
 // Ends an attempt at widening, so that the directory can change again.
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Repeats the changes of ownership that a revival has lost. A command without moves records that none is
 // left, and that the ownership is therefore verified.
-#include "namespace/records.h"
-#include "namespace/revival_records.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/records.h"
+#include "state/namespace/revival_records.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Enters the next phase of the outgoing move, or removes one batch of the source's copy.
-#include "namespace/revival_records.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/revival_records.h"
 
 namespace shoal {
 namespace {

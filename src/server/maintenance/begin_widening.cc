@@ -1,6 +1,6 @@
 // Freezes a narrow directory for an attempt at widening.
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Removes the records that are still garbage, and raises the retry floor.
-#include "namespace/garbage.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/garbage.h"
 
 namespace shoal {
 namespace {

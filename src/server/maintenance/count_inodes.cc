@@ -1,5 +1,5 @@
 // Extends the inode count by one page of existing records.
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Replaces a chunk's extents with the payload, unless they have changed.
-#include "namespace/file_data.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Ends the advisory locks that were not renewed, and fences their writes.
-#include "namespace/file_locks.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/file_locks.h"
 
 namespace shoal {
 namespace {

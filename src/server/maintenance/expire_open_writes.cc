@@ -1,6 +1,6 @@
 // Fences a file's open writes after their timeout.
-#include "namespace/stripe_state.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal {
 namespace {

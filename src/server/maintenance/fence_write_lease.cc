@@ -1,6 +1,6 @@
 // Ends the write lease of a holder that does not answer.
-#include "namespace/leases.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Removes from an inode the truncations that every chunk has applied.
-#include "namespace/stripe_state.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal {
 namespace {

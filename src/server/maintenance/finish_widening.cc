@@ -1,6 +1,6 @@
 // Marks a frozen directory as wide.
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Stores one page of this set's share of a widening directory.
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

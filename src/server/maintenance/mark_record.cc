@@ -1,6 +1,6 @@
 // Marks a record for read leases.
-#include "namespace/leases.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {

@@ -1,5 +1,5 @@
 // Has only the effect of every command: the set's clock reaches that of the request.
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
 
 namespace shoal {
 namespace {

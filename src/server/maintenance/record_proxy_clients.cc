@@ -1,5 +1,5 @@
 // Records whether clients may hold leases from this set as a proxy.
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Logs for how long holders of locks and write leases have not renewed them.
-#include "namespace/silences.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/silences.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Removes one page of the narrow entries of a directory that has become wide.
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Confirms that the sender has handled recalls, file changes, directory moves or polls of its locks.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Appends the payload to a file, or grants a data epoch for a longer append.
-#include "namespace/file_data.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {

@@ -1,9 +1,9 @@
 // Starts or ends a page lease, or changes the pages that it holds.
-#include "layout/file_cache_rules.h"
-#include "namespace/page_leases.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/file_cache_rules.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/page_leases.h"
 
 namespace shoal {
 namespace {

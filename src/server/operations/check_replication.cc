@@ -1,8 +1,8 @@
 // Succeeds once every voter of the set has the changes that were committed before the request, so that no
 // revival can lose them.
-#include "server/full_replication.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/migration/full_replication.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Returns the version and the estimated size of this set's part of a wide directory.
-#include "namespace/listing.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/listing.h"
 
 namespace shoal {
 namespace {

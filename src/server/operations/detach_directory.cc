@@ -1,9 +1,9 @@
 // Confirms for a wide directory's removal that the slots hold none of its entries.
-#include "namespace/records.h"
-#include "namespace/wide_directories.h"
 #include "routing/reachability.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/records.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

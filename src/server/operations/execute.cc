@@ -1,9 +1,9 @@
 // Runs steps atomically. With a transaction, this is its commit.
-#include "namespace/replacements.h"
-#include "namespace/transactions.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/replacements.h"
+#include "state/namespace/transactions.h"
 
 namespace shoal {
 namespace {

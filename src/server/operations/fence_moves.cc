@@ -1,6 +1,6 @@
 // Makes the set refuse the delayed move orders of a configuration store that a restore has replaced.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Returns a directory's attributes to another set, and one page of its entries while it is widening.
-#include "namespace/inodes.h"
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Returns an advisory lock that conflicts with the sender's, and updates the queue of its waiters.
-#include "namespace/file_locks.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/file_locks.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Returns the leader's recent clients, and its load by client, user and directory.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Returns an inode's attributes.
-#include "server/operation_list.h"
-#include "server/owner_prefetch.h"
-#include "server/record_reads.h"
+#include "server/leases/owner_prefetch.h"
+#include "server/service/operation_list.h"
+#include "server/service/record_reads.h"
 
 namespace shoal {
 namespace {

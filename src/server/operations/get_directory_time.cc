@@ -1,9 +1,9 @@
-// Returns when this set last changed the entries of a wide directory; see client/directory_times.cc.
-#include "namespace/logical_clock.h"
-#include "namespace/records.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+// Returns when this set last changed the entries of a wide directory; see client/names/directory_times.cc.
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/logical_clock.h"
+#include "state/namespace/records.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Returns an inode with its link target and extended attributes.
-#include "namespace/inodes.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {

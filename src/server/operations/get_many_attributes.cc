@@ -1,10 +1,10 @@
 // Returns the attributes of those inodes that can be read without waiting.
-#include "layout/omitted_acl.h"
-#include "layout/protocol_limits.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/record_reads.h"
-#include "server/serving.h"
+#include "protocol/omitted_acl.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/record_reads.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

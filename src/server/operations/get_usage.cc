@@ -1,6 +1,6 @@
 // Returns the space and the file count of the set or the volume.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,10 +1,10 @@
 // Stores one batch of records of a move to this set, or discards one of a cancelled move.
 #include <algorithm>
 
-#include "server/field_validation.h"
-#include "server/full_replication.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/migration/full_replication.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,9 +1,9 @@
 // Returns the ranges of a file that hold data.
-#include "layout/protocol_limits.h"
-#include "namespace/block_map.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/block_map.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Returns all entries of a narrow directory, or a timestamp at which to list it in pages.
-#include "namespace/inodes.h"
-#include "namespace/listing.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/listing.h"
 
 namespace shoal {
 namespace {

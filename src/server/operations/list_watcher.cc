@@ -1,7 +1,7 @@
 // Adds the sender to a file's watchers, or removes it.
-#include "namespace/page_leases.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/page_leases.h"
 
 namespace shoal {
 namespace {

@@ -1,10 +1,10 @@
 // Returns one page of a directory's entries, at a timestamp or a version.
-#include "common/safety_rule.h"
-#include "layout/protocol_limits.h"
-#include "namespace/listing.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "base/common/safety_rule.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/listing.h"
 
 namespace shoal {
 namespace {

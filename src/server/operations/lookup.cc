@@ -1,8 +1,8 @@
 // Returns the entry of a name, with its attributes if this set can read them without waiting.
-#include "namespace/entries.h"
-#include "server/operation_list.h"
-#include "server/owner_prefetch.h"
-#include "server/record_reads.h"
+#include "server/leases/owner_prefetch.h"
+#include "server/service/operation_list.h"
+#include "server/service/record_reads.h"
+#include "state/namespace/entries.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Makes the set keep a directory's removed entries for a listing, or renews that pin.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Succeeds if the recipient leads its set, and owns the request's slots if it has any.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

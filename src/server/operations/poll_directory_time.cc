@@ -1,6 +1,6 @@
 // Returns when this set last changed the entries of a wide directory, for the directory's home.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

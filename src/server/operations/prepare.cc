@@ -1,8 +1,8 @@
 // Checks one step of a transaction, and stores it as an intent that locks its records.
-#include "namespace/transactions.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/transactions.h"
 
 namespace shoal {
 namespace {

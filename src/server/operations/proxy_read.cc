@@ -1,6 +1,6 @@
 // Answers a read for its owner, and renews the sender's leases from this proxy.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

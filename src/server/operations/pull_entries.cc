@@ -1,6 +1,6 @@
 // Copies one page of a widening directory from its home.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

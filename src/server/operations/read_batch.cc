@@ -2,14 +2,14 @@
 // records on which it grants a short lease, so nothing here waits.
 #include <sys/stat.h>
 
-#include "layout/batch_limits.h"
-#include "namespace/entries.h"
-#include "namespace/inodes.h"
-#include "namespace/records.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/record_reads.h"
-#include "server/serving.h"
+#include "protocol/batch_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/record_reads.h"
+#include "server/service/serving.h"
+#include "state/namespace/entries.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/records.h"
 
 namespace shoal {
 namespace {

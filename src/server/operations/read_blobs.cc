@@ -1,7 +1,7 @@
 // Returns ranges of blobs. Blobs are immutable, so any member answers.
-#include "namespace/extents.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "state/namespace/extents.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Returns a range of a chunk, or the blobs that hold it.
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/record_reads.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/record_reads.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

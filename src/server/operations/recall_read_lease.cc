@@ -1,6 +1,6 @@
 // Recalls a lease from this set as a proxy. Success is the acknowledgement.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Tells the sessions that watch a directory through this proxy of its new name. An empty name means its
 // removal.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Frees the locks and leases of an evicted client, whose caches have expired.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

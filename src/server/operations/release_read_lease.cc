@@ -1,6 +1,6 @@
 // Acknowledges the recall of a read lease that this set granted, as its owner or as a proxy.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Ends a write lease. The logs of disk formats 1 to 3 contain this request.
-#include "namespace/leases.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Keeps the epoch of an append whose client is still writing its chunks.
 // A request with data_epoch=0 is a keepalive: it delays the expiry of the pending append, but not the end of
 // its turn.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Extends a page lease.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

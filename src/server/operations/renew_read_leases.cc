@@ -1,7 +1,7 @@
 // Renews all leases that a proxy holds from this set.
-#include "common/safety_rule.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "base/common/safety_rule.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Tells the leader which unlinked files the sender no longer has open.
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

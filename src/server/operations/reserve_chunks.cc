@@ -1,10 +1,10 @@
 // Records in a file's inode that later chunks are about to be written.
 #include <algorithm>
 
-#include "namespace/stripe_state.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal {
 namespace {

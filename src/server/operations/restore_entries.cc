@@ -1,7 +1,7 @@
 // Copies the entries of a widened directory again, if a revival of this set may have lost them.
-#include "server/entry_restoration.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/directories/entry_restoration.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
 
 namespace shoal {
 namespace {

@@ -1,10 +1,10 @@
 // Returns one page of the raw records of this set's slots.
 #include <algorithm>
 
-#include "layout/protocol_limits.h"
-#include "namespace/wide_directories.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/protocol_limits.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,7 +1,7 @@
 // Returns one page of the bytes of content in each slot.
-#include "migration/usage_scan.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/migration/usage_scan.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
 // Changes an inode's permissions, owner, size or times.
-#include "namespace/inodes.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {

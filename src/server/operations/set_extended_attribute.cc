@@ -1,9 +1,9 @@
 // Sets or removes one extended attribute.
-#include "layout/protocol_limits.h"
-#include "namespace/inodes.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {

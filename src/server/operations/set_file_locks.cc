@@ -1,11 +1,11 @@
 // Replaces or renews a session's advisory locks on one inode. Read-only clients take shared locks.
-#include "layout/file_lock_rules.h"
-#include "namespace/file_locks.h"
-#include "namespace/page_leases.h"
-#include "namespace/records.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/file_lock_rules.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/file_locks.h"
+#include "state/namespace/page_leases.h"
+#include "state/namespace/records.h"
 
 namespace shoal {
 namespace {

@@ -1,11 +1,11 @@
 // Raises the modification times of wide directories whose entries another set has changed.
 // In a request without slots, a drained set passes its times to this set, which reports them as its own.
-#include "layout/protocol_limits.h"
-#include "namespace/entries.h"
-#include "namespace/wide_directories.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/entries.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 namespace {

@@ -1,6 +1,6 @@
 // Passes the file uses of a leader that has handed over to its successor. Any member answers.
-#include "server/field_validation.h"
-#include "server/operation_list.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
 
 namespace shoal {
 namespace {

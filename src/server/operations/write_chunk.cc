@@ -1,10 +1,10 @@
 // Writes data or a hole to a chunk after the first.
 #include <algorithm>
 
-#include "namespace/file_data.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {

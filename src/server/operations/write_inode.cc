@@ -1,11 +1,11 @@
 // Writes to a file's first chunk, and makes preceding writes to later chunks visible.
 #include <algorithm>
 
-#include "layout/protocol_limits.h"
-#include "namespace/file_data.h"
-#include "server/field_validation.h"
-#include "server/operation_list.h"
-#include "server/serving.h"
+#include "protocol/protocol_limits.h"
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {

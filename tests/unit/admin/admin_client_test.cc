@@ -1,10 +1,10 @@
-#include "admin/admin_client.h"
+#include "tools/admin/admin_client.h"
 
 #include <gmock/gmock.h>
 
 #include <deque>
 
-#include "layout/outcome.h"
+#include "protocol/outcome.h"
 #include "rpc/message_codec.h"
 #include "simulator/simulation.h"
 #include "support/result_matchers.h"

@@ -1,9 +1,9 @@
-#include "admin/group_tolerance.h"
+#include "tools/admin/group_tolerance.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "node/stop_reservations.h"
+#include "control/node/stop_reservations.h"
 #include "simulator/simulation.h"
 
 namespace shoal {

@@ -1,4 +1,4 @@
-#include "admin/rebalance_progress.h"
+#include "tools/admin/rebalance_progress.h"
 
 #include <gtest/gtest.h>
 

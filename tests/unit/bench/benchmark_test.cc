@@ -1,4 +1,4 @@
-#include "bench/benchmark.h"
+#include "tools/bench/benchmark.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,9 +8,9 @@
 #include <numeric>
 #include <thread>
 
-#include "bench/workloads/iterations.h"
 #include "faulty_target.h"
 #include "support/temporary_directory.h"
+#include "tools/bench/workloads/iterations.h"
 
 namespace shoal::bench {
 namespace {

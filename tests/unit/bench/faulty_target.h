@@ -5,7 +5,7 @@
 #include <fstream>
 #include <set>
 
-#include "bench/mount_target.h"
+#include "tools/bench/mount_target.h"
 
 namespace shoal::bench {
 

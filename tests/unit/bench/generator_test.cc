@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "bench/file_set.h"
+#include "tools/bench/file_set.h"
 
 namespace shoal::bench {
 namespace {

@@ -1,11 +1,11 @@
-#include "bench/latency_histogram.h"
+#include "tools/bench/latency_histogram.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <cmath>
 
-#include "bench/content.h"
+#include "tools/bench/content.h"
 
 namespace shoal::bench {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/status_output.h"
+#include "tools/cli/status_output.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

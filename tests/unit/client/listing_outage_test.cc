@@ -1,7 +1,7 @@
 // Listings that continue after an outage, against production servers on the simulator.
 #include <gtest/gtest.h>
 
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "client/directory_scan.h"
+#include "client/names/directory_scan.h"
 
 #include "test_set/test_set.h"
 

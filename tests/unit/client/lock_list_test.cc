@@ -1,4 +1,4 @@
-#include "client/lock_list.h"
+#include "client/locks/lock_list.h"
 
 #include <gtest/gtest.h>
 

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "client/file_status.h"
-#include "layout/stripes.h"
+#include "protocol/stripes.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {

@@ -3,8 +3,8 @@
 
 #include <set>
 
-#include "config/configuration.h"
-#include "layout/stripes.h"
+#include "control/config/configuration.h"
+#include "protocol/stripes.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 

@@ -1,4 +1,4 @@
-#include "common/bulk_memory.h"
+#include "base/common/bulk_memory.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "common/bytes.h"
+#include "base/common/bytes.h"
 
 #include <gtest/gtest.h>
 
-#include "common/big_endian.h"
-#include "common/hash.h"
+#include "base/common/big_endian.h"
+#include "base/common/hash.h"
 
 namespace shoal {
 namespace {

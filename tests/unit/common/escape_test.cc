@@ -1,4 +1,4 @@
-#include "common/escape.h"
+#include "base/common/escape.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

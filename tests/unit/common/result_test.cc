@@ -1,4 +1,4 @@
-#include "common/result.h"
+#include "base/common/result.h"
 
 #include <cerrno>
 #include <memory>

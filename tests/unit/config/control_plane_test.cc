@@ -1,7 +1,7 @@
 // Tests of the whole control plane: production servers on the simulator.
 #include <gtest/gtest.h>
 
-#include "config/configuration.h"
+#include "control/config/configuration.h"
 #include "rpc/message_codec.h"
 #include "simulation/test_bed.h"
 

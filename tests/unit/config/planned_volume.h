@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "config/slot_planner.h"
+#include "control/config/slot_planner.h"
 
 namespace shoal {
 

@@ -2,11 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "config/admin_changes.h"
-#include "config/cluster_status.h"
-#include "config/membership_changes.h"
-#include "config/set_revival.h"
-#include "config/stop_check.h"
+#include "control/config/admin_changes.h"
+#include "control/config/cluster_status.h"
+#include "control/config/membership_changes.h"
+#include "control/config/set_revival.h"
+#include "control/config/stop_check.h"
 #include "simulator/simulation.h"
 
 namespace shoal {

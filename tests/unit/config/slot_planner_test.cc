@@ -1,4 +1,4 @@
-#include "config/slot_planner.h"
+#include "control/config/slot_planner.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck.h>

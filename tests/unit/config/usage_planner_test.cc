@@ -1,4 +1,4 @@
-#include "config/usage_planner.h"
+#include "control/config/usage_planner.h"
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 #include <numeric>
 #include <random>
 
-#include "common/units.h"
+#include "base/common/units.h"
 #include "unit/config/planned_volume.h"
 
 namespace shoal {

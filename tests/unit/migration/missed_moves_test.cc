@@ -1,4 +1,4 @@
-#include "migration/missed_moves.h"
+#include "state/migration/missed_moves.h"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
-#include "migration/export_batch.h"
-#include "migration/slot_scan.h"
-#include "namespace/retry_records.h"
+#include "state/migration/export_batch.h"
+#include "state/migration/slot_scan.h"
+#include "state/namespace/retry_records.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

@@ -1,9 +1,9 @@
-#include "namespace/block_map.h"
+#include "state/namespace/block_map.h"
 
 #include <gmock/gmock.h>
 
-#include "layout/stripes.h"
-#include "namespace/inodes.h"
+#include "protocol/stripes.h"
+#include "state/namespace/inodes.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

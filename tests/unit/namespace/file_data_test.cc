@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck.h>
 
-#include "namespace/extents.h"
+#include "state/namespace/extents.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

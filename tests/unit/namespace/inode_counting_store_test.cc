@@ -1,8 +1,8 @@
-#include "namespace/inode_counting_store.h"
+#include "state/namespace/inode_counting_store.h"
 
 #include <gtest/gtest.h>
 
-#include "namespace/keys.h"
+#include "state/namespace/keys.h"
 #include "test_set/memory_store.h"
 
 namespace shoal {

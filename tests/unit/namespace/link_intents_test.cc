@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "layout/protocol_limits.h"
-#include "namespace/inodes.h"
+#include "protocol/protocol_limits.h"
+#include "state/namespace/inodes.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

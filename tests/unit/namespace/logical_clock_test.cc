@@ -1,4 +1,4 @@
-#include "namespace/logical_clock.h"
+#include "state/namespace/logical_clock.h"
 
 #include <gtest/gtest.h>
 

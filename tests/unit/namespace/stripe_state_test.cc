@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "layout/stripes.h"
-#include "namespace/inodes.h"
+#include "protocol/stripes.h"
+#include "state/namespace/inodes.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

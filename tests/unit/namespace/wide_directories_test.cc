@@ -1,9 +1,9 @@
-#include "namespace/wide_directories.h"
+#include "state/namespace/wide_directories.h"
 
 #include <gtest/gtest.h>
 
-#include "namespace/blockers.h"
-#include "server/conflicts.h"
+#include "server/admission/conflicts.h"
+#include "state/namespace/blockers.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

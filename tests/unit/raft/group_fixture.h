@@ -4,7 +4,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "group.h"
 
 namespace shoal::raft_test {

@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "common/big_endian.h"
+#include "base/common/big_endian.h"
 #include "raft/replicated_log.h"
 #include "storage/store.h"
 

@@ -7,8 +7,8 @@
 #include <cstdlib>
 #include <set>
 
+#include "base/runtime/async.h"
 #include "group.h"
-#include "runtime/async.h"
 
 namespace shoal::raft_test {
 namespace {

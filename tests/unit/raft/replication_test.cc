@@ -1,7 +1,7 @@
+#include "base/runtime/async.h"
 #include "group_fixture.h"
 #include "raft/entries.h"
 #include "rpc/message_codec.h"
-#include "runtime/async.h"
 
 namespace shoal::raft_test {
 namespace {

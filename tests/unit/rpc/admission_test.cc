@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 #include "simulator/simulation.h"
 
 namespace shoal {

@@ -6,8 +6,8 @@
 #include <ctime>
 #include <set>
 
+#include "base/runtime/whole_file.h"
 #include "rpc/revocation_list.h"
-#include "runtime/whole_file.h"
 #include "support/temporary_directory.h"
 #include "unit/rpc/tcp_transport_fixture.h"
 

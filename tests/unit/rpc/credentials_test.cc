@@ -1,6 +1,6 @@
 #include "rpc/credentials.h"
 
-#include "runtime/whole_file.h"
+#include "base/runtime/whole_file.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 #include "unit/rpc/test_authority.h"

@@ -1,6 +1,6 @@
 #include <rapidcheck.h>
 
-#include "common/big_endian.h"
+#include "base/common/big_endian.h"
 #include "rpc/frame_parser.h"
 #include "rpc/send_queue.h"
 #include "support/result_matchers.h"

@@ -1,4 +1,4 @@
-#include "runtime/asio_event_loop.h"
+#include "base/runtime/asio_event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -9,9 +9,9 @@
 #include <future>
 #include <thread>
 
-#include "common/check.h"
-#include "runtime/event_loop_thread.h"
-#include "runtime/file_descriptor.h"
+#include "base/common/check.h"
+#include "base/runtime/event_loop_thread.h"
+#include "base/runtime/file_descriptor.h"
 #include "support/wait_until.h"
 
 namespace shoal {

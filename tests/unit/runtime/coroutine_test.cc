@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "runtime/async.h"
+#include "base/runtime/async.h"
 #include "simulator/simulation.h"
 
 namespace shoal {

@@ -1,4 +1,4 @@
-#include "runtime/local_disk.h"
+#include "base/runtime/local_disk.h"
 
 #include <array>
 #include <latch>

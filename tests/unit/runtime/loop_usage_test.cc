@@ -1,9 +1,9 @@
-#include "runtime/loop_usage.h"
+#include "base/runtime/loop_usage.h"
 
 #include <gtest/gtest.h>
 
-#include "runtime/asio_event_loop.h"
-#include "runtime/async.h"
+#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/async.h"
 
 namespace shoal {
 namespace {

@@ -1,8 +1,8 @@
-#include "runtime/machine_load.h"
+#include "base/runtime/machine_load.h"
 
 #include <gtest/gtest.h>
 
-#include "runtime/whole_file.h"
+#include "base/runtime/whole_file.h"
 
 namespace shoal {
 namespace {

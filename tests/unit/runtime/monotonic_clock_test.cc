@@ -5,7 +5,7 @@
 #include <fstream>
 #include <functional>
 
-#include "runtime/asio_event_loop.h"
+#include "base/runtime/asio_event_loop.h"
 
 namespace shoal {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/spinner.h"
+#include "base/runtime/spinner.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/whole_file.h"
+#include "base/runtime/whole_file.h"
 
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"

@@ -1,8 +1,8 @@
-#include "server/activity_tracker.h"
+#include "server/service/activity_tracker.h"
 
 #include <gtest/gtest.h>
 
-#include "layout/client_rules.h"
+#include "protocol/client_rules.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

@@ -1,9 +1,9 @@
-#include "server/local_state_file.h"
+#include "server/service/local_state_file.h"
 
 #include <gtest/gtest.h>
 
-#include "node/checksummed_record.h"
-#include "server/storage_server.h"
+#include "control/node/checksummed_record.h"
+#include "server/service/storage_server.h"
 #include "simulator/simulation.h"
 
 namespace shoal {

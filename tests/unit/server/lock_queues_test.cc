@@ -1,4 +1,4 @@
-#include "server/lock_queues.h"
+#include "server/locks/lock_queues.h"
 
 #include <gtest/gtest.h>
 

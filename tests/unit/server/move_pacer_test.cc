@@ -1,4 +1,4 @@
-#include "server/move_pacer.h"
+#include "server/migration/move_pacer.h"
 
 #include <gtest/gtest.h>
 

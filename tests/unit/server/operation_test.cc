@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "migration/export_batch.h"
-#include "server/operation.h"
+#include "server/service/operation.h"
+#include "state/migration/export_batch.h"
 #include "test_set/test_set.h"
 
 namespace shoal {

@@ -1,4 +1,4 @@
-#include "server/record_copies.h"
+#include "server/admission/record_copies.h"
 
 #include <gtest/gtest.h>
 

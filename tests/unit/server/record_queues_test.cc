@@ -1,4 +1,4 @@
-#include "server/record_queues.h"
+#include "server/admission/record_queues.h"
 
 #include <gmock/gmock.h>
 

@@ -1,10 +1,10 @@
-#include "server/request_validation.h"
+#include "server/admission/request_validation.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "layout/protocol_limits.h"
+#include "protocol/protocol_limits.h"
 #include "test_set/request_sequence.h"
 #include "test_set/test_set.h"
 

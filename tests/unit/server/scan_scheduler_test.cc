@@ -1,10 +1,10 @@
-#include "server/scan_scheduler.h"
+#include "server/service/scan_scheduler.h"
 
 #include <gtest/gtest.h>
 
 #include <thread>
 
-#include "runtime/asio_event_loop.h"
+#include "base/runtime/asio_event_loop.h"
 
 namespace shoal {
 namespace {

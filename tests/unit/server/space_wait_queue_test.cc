@@ -1,4 +1,4 @@
-#include "server/space_wait_queue.h"
+#include "server/admission/space_wait_queue.h"
 
 #include <gtest/gtest.h>
 

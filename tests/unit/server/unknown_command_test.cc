@@ -2,7 +2,7 @@
 
 #include "proto/set_service.pb.h"
 #include "raft/replica.h"
-#include "server/set_service.h"
+#include "server/service/set_service.h"
 #include "simulator/simulation.h"
 #include "storage/storage_engine.h"
 

@@ -1,4 +1,4 @@
-#include "settings/quantity.h"
+#include "base/settings/quantity.h"
 
 #include <map>
 

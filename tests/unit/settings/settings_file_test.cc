@@ -1,8 +1,8 @@
-#include "runtime/whole_file.h"
-#include "settings/admin_settings.h"
-#include "settings/client_settings.h"
-#include "settings/settings_reader.h"
-#include "settings/settings_writer.h"
+#include "base/runtime/whole_file.h"
+#include "base/settings/admin_settings.h"
+#include "base/settings/client_settings.h"
+#include "base/settings/settings_reader.h"
+#include "base/settings/settings_writer.h"
 #include "support/result_matchers.h"
 #include "support/temporary_directory.h"
 

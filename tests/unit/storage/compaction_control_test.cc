@@ -1,4 +1,4 @@
-#include "storage/compaction_control.h"
+#include "storage/index/compaction_control.h"
 
 #include <gtest/gtest.h>
 
@@ -6,9 +6,9 @@
 #include <atomic>
 #include <thread>
 
-#include "common/units.h"
-#include "storage/ballast_file_system.h"
-#include "storage/rocksdb_index.h"
+#include "base/common/units.h"
+#include "storage/index/rocksdb_index.h"
+#include "storage/space/ballast_file_system.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::storage {

@@ -1,4 +1,4 @@
-#include "storage/empty_ranges.h"
+#include "storage/index/empty_ranges.h"
 
 #include <gtest/gtest.h>
 

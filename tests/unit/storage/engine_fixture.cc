@@ -1,7 +1,7 @@
 #include "engine_fixture.h"
 
-#include "common/big_endian.h"
-#include "storage/blob_location.h"
+#include "base/common/big_endian.h"
+#include "storage/blob/blob_location.h"
 #include "storage/byte_reader.h"
 
 namespace shoal::storage {

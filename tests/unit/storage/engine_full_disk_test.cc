@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "engine_fixture.h"
-#include "storage/blob_location.h"
+#include "storage/blob/blob_location.h"
 
 namespace shoal::storage {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "common/safety_rule.h"
+#include "base/common/safety_rule.h"
 #include "engine_fixture.h"
 
 namespace shoal::storage {

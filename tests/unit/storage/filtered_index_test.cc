@@ -1,4 +1,4 @@
-#include "storage/filtered_index.h"
+#include "storage/index/filtered_index.h"
 
 #include <gtest/gtest.h>
 

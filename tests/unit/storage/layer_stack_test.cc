@@ -1,4 +1,4 @@
-#include "storage/layer_stack.h"
+#include "storage/index/layer_stack.h"
 
 #include <gtest/gtest.h>
 

@@ -7,11 +7,11 @@
 #include <fstream>
 #include <set>
 
+#include "base/runtime/async.h"
+#include "base/runtime/local_disk.h"
+#include "base/runtime/local_file.h"
 #include "engine_fixture.h"
-#include "runtime/async.h"
-#include "runtime/local_disk.h"
-#include "runtime/local_file.h"
-#include "storage/rocksdb_index.h"
+#include "storage/index/rocksdb_index.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::storage {

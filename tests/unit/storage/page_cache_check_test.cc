@@ -7,9 +7,9 @@
 #include <array>
 #include <filesystem>
 
-#include "common/units.h"
-#include "runtime/file_descriptor.h"
-#include "storage/rocksdb_index.h"
+#include "base/common/units.h"
+#include "base/runtime/file_descriptor.h"
+#include "storage/index/rocksdb_index.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::storage {

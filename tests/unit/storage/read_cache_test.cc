@@ -1,4 +1,4 @@
-#include "storage/read_cache.h"
+#include "storage/index/read_cache.h"
 
 #include <gtest/gtest.h>
 

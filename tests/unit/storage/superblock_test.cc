@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "runtime/asio_event_loop.h"
-#include "runtime/local_disk.h"
+#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/local_disk.h"
 #include "support/temporary_directory.h"
 
 namespace shoal::storage {

@@ -1,4 +1,4 @@
-#include "storage/sync_latencies.h"
+#include "storage/log/sync_latencies.h"
 
 #include <gtest/gtest.h>
 

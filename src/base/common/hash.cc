@@ -1,0 +1,13 @@
+#include "base/common/hash.h"
+
+// Most inputs are short keys, for which a call into the shared library costs as much as the hash.
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+namespace shoal {
+
+std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+}  // namespace shoal

@@ -1,0 +1,36 @@
+// A cache of one file outside the client, such as a kernel's, that uses pages and the size without asking.
+#pragma once
+
+#include "base/runtime/task.h"
+#include "client/types.h"
+#include "protocol/file_cache_rules.h"
+#include "protocol/page_ranges.h"
+
+namespace shoal {
+
+// A cache may use its size for this long after its watch has expired.
+constexpr Duration kSizeGracePeriod = kMinSizeLifetime - kShortWatchTerm;
+
+class FileCache {
+ public:
+  virtual ~FileCache() = default;
+
+  // Starts to remove whatever is older than `attributes`, which may be older than earlier ones.
+  virtual void add_attributes(const Attributes& attributes) = 0;
+  virtual Task<> wait_until_applied() = 0;
+  // Returns false once only the size remains to be applied, if that may need pages that the writer has
+  // pinned.
+  virtual Task<bool> try_wait_until_applied() {
+    co_await wait_until_applied();
+    co_return true;
+  }
+  // Offers the whole content of a small file, as of `version`.
+  virtual void add_content(std::uint64_t version, Bytes content) = 0;
+  // Until `expiry_time`, no other session's change returns before the cache has applied it. The time can
+  // be earlier than that of the previous call.
+  virtual void extend_watch(MonotonicTime expiry_time) = 0;
+  // Writes back the modified pages in `pages`, and returns once the cache has none of `pages`.
+  virtual Task<> remove_pages(PageRanges pages) = 0;
+};
+
+}  // namespace shoal

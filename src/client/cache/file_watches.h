@@ -1,0 +1,114 @@
+// A session's watches, which tell its FileCaches of other sessions' changes; see
+// server/leases/file_watch_manager.h.
+//
+// A watch begins with the short term, so a file that is open briefly costs no log entry. Later it is listed
+// in the inode, and renewed with one request for each replica set.
+//
+// A popular file needs no watch at its owner while a proxy's lease covers its attributes. The recall of that
+// lease is acknowledged only once the owner has granted a watch (journal/quiet-files.md).
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "base/common/generation_cache.h"
+#include "base/runtime/async.h"
+#include "client/cache/recall_hooks.h"
+#include "client/types.h"
+#include "protocol/file_cache_rules.h"
+#include "routing/router.h"
+
+namespace shoal {
+
+class FileCache;
+class Session;
+
+struct WatchOptions {
+  static constexpr std::uint32_t kMaxContentSize = 32 * kKiB;
+
+  bool reads_content = false;  // A small file's content is fetched with the same request.
+};
+
+class FileWatches {
+ public:
+  explicit FileWatches(Session& session);
+
+  // From now on, the creation of a regular file also starts a watch, for start_watch to adopt.
+  void enable_creation_watches() { watches_creations_ = true; }
+  void add_interest(pb::SetRequest& mutation);
+  void record_creation(const pb::Outcome& outcome, MonotonicTime send_time);
+
+  // Sends no request if the file has a valid watch, or gets one from a concurrent call.
+  // Call stop_watch even if it fails.
+  Task<Status> start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache, WatchOptions options);
+  void stop_watch(InodeId inode_id);
+  // For caches that stay in use but can apply no change. Their watches expire, and other sessions wait for
+  // that.
+  void abandon_watches();
+
+  void handle_change(const pb::Recall& change);
+
+  // Returns the valid lease that can replace a watch of the file, or null. Such a file has a link.
+  std::shared_ptr<ReadLease> find_lease(InodeId inode_id);
+
+ private:
+  static constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
+
+  struct Watch {
+    [[nodiscard]] MonotonicTime get_expiry_time() const { return std::max(expiry_time, lease_expiry_time); }
+
+    InodeId inode_id = 0;
+    std::weak_ptr<FileCache> cache;
+    MonotonicTime start_time;
+    MonotonicTime renewal_time;
+    MonotonicTime expiry_time;  // Of the owner's grant.
+    LeaseRef lease;
+    MonotonicTime lease_expiry_time;  // The cache relies on `lease` until then.
+    MonotonicTime lease_request_time = MonotonicTime::max();
+    Duration lease_retry_delay{};
+    std::string access_acl;  // As of the inode version `acl_version`. A renewal omits a large one.
+    std::uint64_t acl_version = 0;
+    bool is_listed = false;  // Or may be.
+    bool is_long = false;
+    bool is_renewing = false;
+    std::weak_ptr<Notifier> start_finished;  // Of a start_watch call that is waiting for its grant.
+  };
+
+  struct Grant {
+    std::optional<Attributes> attributes;
+    MonotonicTime send_time;
+  };
+
+  Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content);
+  static void apply_grant(const std::shared_ptr<Watch>& watch, const std::optional<Attributes>& attributes,
+                          MonotonicTime send_time, bool is_long);
+  Task<> set_listed(std::shared_ptr<Watch> watch, bool is_listed);
+  Task<> renew_watch(std::shared_ptr<Watch> watch);
+  Task<> renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch);
+  Task<> renew_periodically();
+  Task<> apply_change(pb::Recall change);
+
+  // These are in file_watch_leases.cc.
+  bool try_apply_lease(Watch& watch);
+  Task<> request_lease(std::shared_ptr<Watch> watch);
+  void maintain_lease(const std::shared_ptr<Watch>& watch);
+  Task<> replace_lease_with_watch(LeaseKey key);
+
+  Session& session_;
+  bool watches_creations_ = false;
+  // The short watches of files that were just created or closed.
+  // No value if another session has changed the file, and the server has been told that it is not watched.
+  GenerationCache<InodeId, std::optional<Grant>> unused_grants_;
+  // Of the last notification of a file without a watch. unused_grants_ can evict its entry.
+  MonotonicTime unwatched_change_time_;
+  std::set<std::uint64_t> running_notification_ids_;
+  std::map<InodeId, std::shared_ptr<Watch>> watches_;
+  std::set<InodeId> abandoned_ids_;
+  TaskScope tasks_;
+  TaskScope renewal_task_;
+  TaskScope lease_renewal_task_;
+  RecallHooks::Subscription recalls_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,75 @@
+// Answers a session's reads of entries and inodes under read leases; see routing/lease_holder.h.
+//
+// A key that several clients use is leased from the session's proxy, and any other from its owner. Leases are
+// renewed only by their use, so an idle session sends nothing.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/runtime/task_scope.h"
+#include "client/cache/proxy_caller.h"
+#include "client/cache/read_history.h"
+#include "client/cache/recall_hooks.h"
+#include "routing/lease_holder.h"
+
+namespace shoal {
+
+class LeaseCache {
+ public:
+  struct Answer {
+    pb::Outcome outcome;
+    // Then the outcome of a lookup has no attributes, and the times in that of get_permissions are outdated.
+    bool is_cached = false;
+    LeaseRef lease;
+  };
+
+  LeaseCache(Router& router, std::uint64_t session_id);
+
+  // `request` is a lookup, get_attributes or get_permissions. With `is_hot`, it asks for a lease at once.
+  Task<Answer> read(Slot slot, pb::SetRequest request, bool is_hot = false);
+  // Returns the valid lease that answers `read`, or null. Sends nothing.
+  std::shared_ptr<ReadLease> find_valid_lease(const LeasedRead& read);
+  // Returns the inode's attributes if the session has leased them from a proxy, or null. They may be
+  // outdated. The pointer is valid until the caller suspends.
+  const pb::Attributes* find_shared_attributes(InodeId inode_id);
+  // Answers from the cache or through the proxy. It pays for an inode that has shared attributes.
+  Task<SetReply> read_shared(LeasedRead read);
+  // See Client::keep_lease_valid.
+  Task<> keep_valid(LeaseRef reference);
+  // Renews the lease now, unless it has ended. Returns once the reply has been applied.
+  Task<> renew_lease(LeaseRef reference);
+
+  // Counts a read of a file's content, and returns true if the file is read often enough to be leased.
+  bool count_content_read(InodeId inode_id);
+  // `recall` has read_lease.
+  void handle_recall(const pb::Recall& recall);
+  // Ends all leases for good, and tells their grantors, so that no change waits for their expiry.
+  Task<> release_leases();
+
+  ReadHistory history;
+  RecallHooks recall_hooks;
+
+ private:
+  struct Fetched {
+    SetReply reply;
+    LeaseRef lease;
+  };
+
+  Task<Answer> fetch_answer(LeasedRead read, pb::SetRequest request, bool uses_proxy);
+  Task<Fetched> fetch(LeasedRead read, pb::SetRequest request, bool uses_proxy);
+  // Asks for the lease again, in the background, if it is about to expire.
+  void refresh_lease(ReadLease& lease, bool is_recurring = false);
+  Task<Answer> request_again(const ReadLease& lease, bool is_recurring);
+  void run_hooks(const LeaseList& ended_leases);
+
+  Router& router_;
+  std::uint64_t session_id_;
+  LeaseHolder holder_;
+  ProxyCaller proxies_;
+  bool watches_moves_ = false;
+  bool has_released_leases_ = false;
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,63 @@
+#include "client/cache/proxy_caller.h"
+
+#include "base/common/hash.h"
+#include "base/runtime/async.h"
+
+namespace shoal {
+namespace {
+
+constexpr int kCandidateCount = 8;
+// The owner is asked too after this long. It doubles with each excluded proxy, so that an overloaded client
+// or volume does not cause a series of changes, each of which empties the cache.
+constexpr Duration kFallbackDelay = 250ms;
+constexpr std::size_t kMaxDoublingCount = 3;
+constexpr Duration kExclusionPeriod = 30s;
+
+Task<> store_reply(Task<SetReply> call, std::optional<SetReply>& reply, Notifier& replied) {
+  reply = co_await call;
+  replied.notify_all();
+}
+
+}  // namespace
+
+Slot ProxyCaller::get_candidate_slot(std::uint64_t session_id, int candidate_index) {
+  return get_slot(hash_bytes({}, session_id + candidate_index));
+}
+
+SetId ProxyCaller::choose_proxy() {
+  std::erase_if(exclusion_end_times_,
+                [&](const auto& item) { return item.second <= router_.get_loop().now(); });
+  for (int index = 0; index < kCandidateCount; ++index) {
+    const SetId set_id = router_.find_owner(get_candidate_slot(session_id_, index));
+    if (!exclusion_end_times_.contains(set_id) && !router_.is_unreachable(set_id)) return set_id;
+  }
+  return kNoSet;
+}
+
+Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_request,
+                                       pb::SetRequest owner_request) {
+  EventLoop& loop = router_.get_loop();
+  const Duration fallback_delay =
+      kFallbackDelay * (1 << std::min(exclusion_end_times_.size(), kMaxDoublingCount));
+  std::optional<SetReply> proxy_reply;
+  std::optional<SetReply> owner_reply;
+  Notifier replied(loop);
+  TaskScope calls;
+  calls.spawn(store_reply(router_.call_set(proxy_id, std::move(proxy_request)), proxy_reply, replied));
+  if (!proxy_reply) co_await replied.wait_for(fallback_delay);
+  if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
+
+  const MonotonicTime fallback_time = loop.now();
+  const Slot slot = owner_request.slot();
+  calls.spawn(store_reply(router_.call_slot(slot, std::move(owner_request)), owner_reply, replied));
+  while (!owner_reply) {
+    co_await replied.wait();
+    if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
+  }
+  // If the owner is slow too, the proxy has probably been waiting for it.
+  if (!proxy_reply && loop.now() - fallback_time < fallback_delay / 4)
+    exclusion_end_times_[proxy_id] = loop.now() + kExclusionPeriod;
+  co_return *std::move(owner_reply);
+}
+
+}  // namespace shoal

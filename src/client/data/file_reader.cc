@@ -1,0 +1,173 @@
+#include "client/data/file_reader.h"
+
+#include "base/common/bulk_memory.h"
+#include "client/data/chunk_reader.h"
+#include "client/names/lookup.h"
+#include "protocol/inode_version.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::uint64_t kReadAheadGrowth = 4;
+// A shorter series of reads after a seek is probably one record, and does not justify the rest of a chunk.
+constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
+constexpr std::uint64_t kMinReadAheadLength = 16 * kKiB;
+
+Bytes concatenate(const std::vector<Bytes>& pieces) {
+  if (pieces.size() == 1) return pieces.front();
+  std::size_t size = 0;
+  for (const Bytes& piece : pieces) size += piece.size();
+  std::shared_ptr<char[]> buffer = allocate_buffer(size);
+  char* end = buffer.get();
+  for (const Bytes& piece : pieces) end += piece.view().copy(end, piece.size());
+  const std::string_view view(buffer.get(), size);
+  return {std::move(buffer), view};
+}
+
+}  // namespace
+
+FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint64_t end) {
+  // Concurrent reads of one stream can arrive slightly out of order.
+  const std::uint64_t tolerance = std::min(sequential_length_, 4 * kChunkSize);
+  const bool is_sequential =
+      offset != 0 && offset <= next_offset_ + tolerance && offset + tolerance >= next_offset_;
+  sequential_length_ = (is_sequential ? sequential_length_ : 0) + (end - offset);
+  next_offset_ = end;
+  if (is_sequential) return Strategy::kSequential;
+  return session_.leases.count_content_read(inode_id_) ? Strategy::kRepeated : Strategy::kDirect;
+}
+
+Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length, bool is_pinned) {
+  if (length == 0 || offset >= kMaxFileSize) co_return Bytes();
+  const std::uint64_t end = offset + std::min(length, kMaxFileSize);
+  for (std::optional<MonotonicTime> deadline;;) {
+    Result<Bytes> content = co_await try_read(offset, end, deadline, is_pinned);
+    if (content.code() == ErrorCode::kNotFound) co_return ErrorCode::kStaleHandle;
+    // A short read is usually followed by one at the end of the file, which is no sign of a stream.
+    if (content && content->size() < end - offset) next_offset_ = sequential_length_ = 0;
+    if (content.code() != ErrorCode::kStaleDataEpoch) co_return content;
+    SHOAL_CO_TRY(check_retry_deadline(deadline));
+  }
+}
+
+Status FileReader::check_retry_deadline(std::optional<MonotonicTime>& deadline) const {
+  const MonotonicTime now = session_.get_loop().now();
+  if (!deadline) deadline = now + session_.router.get_request_timeout();
+  if (now < *deadline) return {};
+  return make_error(ErrorCode::kTimeout, "inode {} changed during every attempt to read it", inode_id_);
+}
+
+// A fence raises the data epoch without recalling read leases, so a retry asks the server.
+Task<Result<pb::Attributes>> FileReader::read_attributes(bool is_retry, bool is_hot) {
+  if (!is_retry) co_return co_await fetch_attributes(session_, inode_id_, is_hot);
+  pb::Attributes attributes;
+  SHOAL_CO_TRY(co_await read_first_chunk(session_, inode_id_, {}, attributes));
+  co_return attributes;
+}
+
+Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end,
+                                         std::optional<MonotonicTime>& retry_deadline, bool is_pinned) {
+  const bool is_retry = retry_deadline.has_value();
+  Strategy strategy = is_retry ? Strategy::kDirect : choose_strategy(offset, end);
+  const std::uint64_t requested_end = end;
+  std::vector<Bytes> pieces;
+  pb::Attributes attributes;
+  if (strategy == Strategy::kDirect && offset < kChunkSize) {
+    SHOAL_CO_ASSIGN(
+        pieces.emplace_back(),
+        co_await read_first_chunk(session_, inode_id_, get_chunk_range(0, offset, end).bytes, attributes));
+    offset = kChunkSize;
+  } else {
+    const bool is_hot = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
+    SHOAL_CO_ASSIGN(attributes, co_await read_attributes(is_retry, is_hot));
+  }
+  SHOAL_CO_TRY(co_await page_lease_.validate_read(attributes, is_pinned));
+  if (std::exchange(version_, get_inode_version(attributes)) != get_inode_version(attributes)) {
+    sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
+  }
+  // An open write changes chunks without changing the change time that validates cached content.
+  if (attributes.stripes().has_open_writes()) strategy = Strategy::kDirect;
+  end = std::min(end, attributes.size());
+  if (offset >= end) co_return concatenate(pieces);
+
+  SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, strategy, pieces));
+  while (end < requested_end && end > kChunkSize) {
+    // The size was read before the last chunk, whose data may be newer than an extension of the file.
+    SHOAL_CO_ASSIGN(pb::Attributes current, co_await read_attributes(is_retry, /*is_hot=*/false));
+    if (current.size() < attributes.size() ||
+        current.stripes().last_truncation_epoch() != attributes.stripes().last_truncation_epoch()) {
+      co_return ErrorCode::kStaleDataEpoch;
+    }
+    // A write is atomic only within a chunk, so growth outdates no chunk that was read to its end.
+    if (current.size() == attributes.size() || end % kChunkSize == 0) break;
+    SHOAL_CO_TRY(co_await page_lease_.validate_read(current, is_pinned));
+    SHOAL_CO_TRY(check_retry_deadline(retry_deadline));
+    attributes = std::move(current);
+    offset = end - pieces.back().size();
+    end = std::min(requested_end, attributes.size());
+    pieces.pop_back();
+    SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, Strategy::kDirect, pieces));
+  }
+  co_return concatenate(pieces);
+}
+
+Task<Status> FileReader::read_pieces(const pb::Attributes& attributes, std::uint64_t offset,
+                                     std::uint64_t end, Strategy strategy, std::vector<Bytes>& pieces) {
+  std::vector<Task<Result<Bytes>>> reads;
+  const Interval indexes = get_chunk_indexes(offset, end);
+  for (ChunkIndex index = indexes.begin; index < indexes.end; ++index) {
+    reads.push_back(read_piece(attributes, get_chunk_range(index, offset, end), strategy));
+  }
+  if (strategy == Strategy::kSequential && is_stream()) read_ahead(attributes, end);
+  for (Result<Bytes>& piece :
+       co_await await_all(session_.get_loop(), std::move(reads), kMaxConcurrentChunkCount)) {
+    SHOAL_CO_TRY(piece);
+    pieces.push_back(*std::move(piece));
+  }
+  co_return {};
+}
+
+Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, ChunkRange range,
+                                           Strategy strategy) {
+  if (strategy == Strategy::kDirect) co_return co_await read_chunk_range(session_, attributes, range);
+  std::shared_ptr<ContentCache::Item> item = session_.content.find(attributes, range);
+  const bool is_shared = item != nullptr;
+  if (!is_shared) {
+    const std::optional<ChunkRange> cached_range = choose_cached_range(attributes.size(), range, strategy);
+    if (!cached_range) co_return co_await read_chunk_range(session_, attributes, range);
+    item = session_.content.add(attributes, *cached_range,
+                                read_chunk_range(session_, attributes, *cached_range));
+  }
+  while (!item->content) co_await item->loaded.wait();
+  // The deadline of an earlier request is not that of this read.
+  if (is_shared && item->content->code() == ErrorCode::kTimeout)
+    co_return co_await read_chunk_range(session_, attributes, range);
+  SHOAL_CO_TRY(*item->content);
+  co_return (*item->content)->slice(range.bytes.begin - item->bytes.begin, range.get_length());
+}
+
+std::optional<ChunkRange> FileReader::choose_cached_range(std::uint64_t file_size, ChunkRange range,
+                                                          Strategy strategy) const {
+  if (strategy == Strategy::kRepeated)
+    return file_size <= kChunkSize ? std::optional(get_chunk_range(0, 0, file_size)) : std::nullopt;
+  const std::uint64_t end =
+      is_stream()
+          ? file_size
+          : std::min(file_size, range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength));
+  return get_chunk_range(range.index, range.get_file_offset(), end);
+}
+
+bool FileReader::is_stream() const { return sequential_length_ >= std::min(kMinStreamLength, next_offset_); }
+
+void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end) {
+  const std::uint64_t max_length = session_.content.claim_read_ahead(read_ahead_period_);
+  const std::uint64_t window_end =
+      std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, max_length));
+  for (ChunkIndex index = get_chunk_index(end - 1) + 1; get_chunk_start(index) < window_end; ++index) {
+    session_.content.prefetch_chunk(attributes, index, [&] {
+      return read_chunk_range(session_, attributes, get_chunk_range(index, 0, attributes.size()));
+    });
+  }
+}
+
+}  // namespace shoal

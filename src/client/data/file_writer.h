@@ -1,0 +1,84 @@
+// Writes one file's content through to the sets that hold it. A call is durable when it returns.
+// state/namespace/file_data.h describes the protocol. An object makes one change, under the locks that the
+// session had at its construction.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "client/cache/page_lease.h"
+#include "client/data/chunk_range.h"
+#include "client/locks/lock_grant.h"
+#include "client/session.h"
+
+namespace shoal {
+
+// Fails with kFileTooLarge.
+Status check_file_range(std::uint64_t offset, std::uint64_t length);
+
+class FileWriter {
+ public:
+  FileWriter(Session& session, InodeId inode_id, PageLease& page_lease, PageLease::Access& access)
+      : session_(session),
+        inode_id_(inode_id),
+        page_lease_(page_lease),
+        access_(access),
+        grant_(find_lock_grant(session, inode_id)) {}
+
+  void set_call_start_time(MonotonicTime time) { call_start_time_ = time; }
+
+  // Both need a non-empty `content` within the size limit. The outcome has the file's attributes, and the
+  // offset of an append.
+  Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content);
+  // Fails with kBusy if the file's size differs from `expected_size`.
+  Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size);
+  Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
+
+ private:
+  using Purpose = pb::ReserveChunks::Purpose;
+
+  // Writes `content` to [offset, end) of the file, or makes that range a hole if `content` is empty.
+  struct Modification {
+    std::uint64_t offset = 0;
+    std::uint64_t end = 0;
+    Bytes content;
+    bool finishes_append = false;
+    bool closes_write = false;
+    bool continues_hole = false;
+    std::vector<ChunkRange> hole_ranges;  // The parts of a hole in the later chunks that hold data.
+  };
+
+  [[nodiscard]] Status check_deadline() const;
+  // Sets the fields that decide how `request` waits for space.
+  void set_admission_fields(pb::SetRequest& request) const;
+  Task<Status> check_free_space(std::uint64_t length);
+  Task<Status> extend_file(std::uint64_t min_size);
+  Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
+  Task<Result<pb::Outcome>> modify(Modification modification);
+  // For the holder of an append's epoch.
+  Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
+                                              const pb::StripeState& stripes, std::uint32_t attempt_index);
+  Task<Status> renew_append(std::uint64_t epoch);
+  Task<Result<pb::Outcome>> modify_stripes(Modification modification);
+  Task<Result<pb::Outcome>> reserve_chunks(const Modification& modification, Interval chunk_indexes,
+                                           Purpose purpose, std::optional<std::uint64_t> previous_epoch = {});
+  Task<Result<pb::Outcome>> call_inode(pb::SetRequest request, std::vector<Bytes> payloads = {});
+  Task<SetReply> call_under_page_lease(pb::SetRequest request, std::vector<Bytes> payloads);
+  Task<std::vector<Status>> modify_later_chunks(const Modification& modification,
+                                                const pb::StripeState& stripes,
+                                                std::span<const ChunkRange> ranges);
+  Task<Status> modify_later_chunk(const Modification& modification, const pb::StripeState& stripes,
+                                  ChunkRange range);
+  // Writes the part in the first chunk. With `stripes`, also publishes the writes to later chunks.
+  Task<Result<pb::Outcome>> modify_inode(const Modification& modification, const pb::StripeState* stripes);
+
+  Session& session_;
+  InodeId inode_id_;
+  PageLease& page_lease_;
+  PageLease::Access& access_;
+  std::shared_ptr<LockGrant> grant_;
+  MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
+  MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
+};
+
+}  // namespace shoal

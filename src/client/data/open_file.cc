@@ -1,0 +1,108 @@
+// Client::open_file. A handle reads through its FileReader, and writes through its FileWriter.
+#include "client/cache/page_lease.h"
+#include "client/client.h"
+#include "client/data/file_reader.h"
+#include "client/data/file_writer.h"
+
+namespace shoal {
+namespace {
+
+// It can outlive its handle.
+Task<Status> write_back(Session& session, InodeId inode_id, PageLease& page_lease, std::uint64_t offset,
+                        Bytes content) {
+  PageLease::Access access{.purpose = PageLease::Purpose::kWriteback};
+  FileWriter writer(session, inode_id, page_lease, access);
+  co_return to_status(co_await writer.write(offset, std::move(content)));
+}
+
+class FileHandle final : public OpenFile {
+ public:
+  FileHandle(Session& session, InodeId inode_id)
+      : session_(session),
+        inode_id_(inode_id),
+        page_lease_(PageLease::get_instance(session, inode_id)),
+        reader_(session, inode_id, *page_lease_) {
+    session_.add_handle(inode_id_);
+  }
+  ~FileHandle() override { session_.remove_handle(inode_id_); }
+
+  Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) override {
+    PageLease::Access access{.pages = get_pages(offset, length)};
+    const auto start = [&] { return read_pages(offset, length); };
+    co_return co_await page_lease_->run_access(access, start);
+  }
+
+  Task<Result<Bytes>> read_pages(std::uint64_t offset, std::uint64_t length) override {
+    co_return co_await reader_.read(offset, length, page_lease_->is_pinned(get_pages(offset, length)));
+  }
+
+  Task<Status> write(std::uint64_t offset, Bytes content) override {
+    return write_part(offset, std::move(content), session_.get_loop().now());
+  }
+
+  Task<Status> write_part(std::uint64_t offset, Bytes content, MonotonicTime call_start_time) override {
+    SHOAL_CO_TRY(check_file_range(offset, content.size()));
+    if (content.empty()) co_return {};
+    PageLease::Access access{.pages = get_pages(offset, content.size()), .may_extend_file = true};
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
+    writer.set_call_start_time(call_start_time);
+    const auto start = [&] { return writer.write(offset, content); };
+    co_return to_status(co_await page_lease_->run_access(access, start));
+  }
+
+  Task<Status> write_pages(std::uint64_t offset, Bytes content) override {
+    SHOAL_CO_TRY(check_file_range(offset, content.size()));
+    if (content.empty()) co_return {};
+    PageLease::Access access{.pages = get_pages(offset, content.size()),
+                             .purpose = PageLease::Purpose::kWriteback};
+    const auto start = [&] {
+      return page_lease_->run_until_lost(write_back(session_, inode_id_, *page_lease_, offset, content),
+                                         access.pin);
+    };
+    co_return co_await page_lease_->run_access(access, start);
+  }
+
+  Task<Result<std::uint64_t>> append(Bytes content) override {
+    return append_content(std::move(content), std::nullopt);
+  }
+
+  Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) override {
+    co_return to_status(co_await append_content(std::move(content), expected_size));
+  }
+
+  Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
+    PageLease::Access access{.pages = get_pages(offset, length), .may_extend_file = !mode.keeps_size};
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
+    const auto start = [&] { return writer.allocate_range(offset, length, mode); };
+    co_return co_await page_lease_->run_access(access, start);
+  }
+
+ private:
+  Task<Result<std::uint64_t>> append_content(Bytes content, std::optional<std::uint64_t> expected_size) {
+    if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+    PageLease::Access access;
+    FileWriter writer(session_, inode_id_, *page_lease_, access);
+    const auto start = [&] { return writer.append(content, expected_size); };
+    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await page_lease_->run_access(access, start));
+    co_return outcome.offset();
+  }
+
+  Session& session_;
+  InodeId inode_id_;
+  std::shared_ptr<PageLease> page_lease_;
+  FileReader reader_;
+};
+
+}  // namespace
+
+std::unique_ptr<OpenFile> Client::open_file(InodeId inode_id) {
+  return std::make_unique<FileHandle>(*session_, inode_id);
+}
+
+FileWatches& Client::get_watches() { return session_->watches; }
+
+std::shared_ptr<PageLease> Client::get_page_lease(InodeId inode_id) {
+  return PageLease::get_instance(*session_, inode_id);
+}
+
+}  // namespace shoal

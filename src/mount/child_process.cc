@@ -1,0 +1,32 @@
+#include "mount/child_process.h"
+
+#include <spawn.h>
+#include <unistd.h>
+
+#include <string>
+
+namespace shoal {
+
+int spawn_child_process(std::string_view process_name, const std::array<int, 3>& descriptors,
+                        pid_t* process_id) {
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  int descriptor_count = 0;
+  for (const int descriptor : descriptors)
+    ::posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor_count++);
+  ::posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_count);
+  ::posix_spawn_file_actions_addchdir_np(&actions, "/");
+  // Job control must not stop it together with the mount.
+  posix_spawnattr_t attributes;
+  ::posix_spawnattr_init(&attributes);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  std::string name(process_name);
+  const std::array<char*, 2> arguments{name.data(), nullptr};
+  const int error_number =
+      ::posix_spawn(process_id, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+  ::posix_spawnattr_destroy(&attributes);
+  ::posix_spawn_file_actions_destroy(&actions);
+  return error_number;
+}
+
+}  // namespace shoal

@@ -1,0 +1,168 @@
+// Moves the kernel's dentry of a directory that another mount has renamed (journal/directory-moves.md).
+//
+// The kernel resolves "..", getcwd and mount points from its dentries alone. It moves a dentry when a lookup
+// returns its node at another location, so an own thread looks up the directory's new path.
+//
+// Invariants:
+// - A directory keeps its node until its FORGET, and follows every announced rename.
+// - A GETATTR of a directory that can precede ".." succeeds only if its dentry has a parent that the servers
+//   reported after the request arrived. That holds even if this mount was stopped or cut off.
+// - A dentry never moves to a parent that was fetched before its present one was confirmed.
+// - No parent is confirmed while a caller has yet to apply a reply that moves the dentry.
+// - Contention and further renames delay a move, but do not fail it before the request timeout.
+// - A repeated system call does not depend on a move in its own LOOKUP, unless it needs the original dentry.
+//
+// getcwd sends no request. It relies on the announcement of the rename or removal, or else on the check
+// in chdir and the periodic one.
+#pragma once
+
+#include <memory>
+
+#include "base/common/generation_cache.h"
+#include "client/client.h"
+#include "mount/dentries/bind_mount_handles.h"
+#include "mount/dentries/directory_uses.h"
+#include "mount/dentries/pending_moves.h"
+#include "mount/dentries/rename_arbiter.h"
+#include "mount/kernel/own_request_clock.h"
+#include "mount/procfs/restart_detector.h"
+#include "posix/directory_path.h"
+
+namespace shoal {
+
+class DirectoryMover {
+ public:
+  static constexpr Duration kMoveTimeout = 5s;
+  static constexpr Duration kCheckPeriod = 15s;
+
+  DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
+                 NodeTable& nodes);
+
+  PendingMoves& get_pending_moves() { return pending_moves_; }
+  RenameArbiter& get_arbiter() { return arbiter_; }
+
+  // True if the directory's dentry is known to be in the directory inode `parent_id`.
+  bool has_parent(NodeId node_id, InodeId parent_id);
+  // As has_parent, and records the time if the result is true.
+  bool confirm_parent(NodeId node_id, InodeId parent_id);
+  // Call it just before the reply to a successful RENAME of any node.
+  void record_rename(NodeId node_id, const NodeLocation& destination, pid_t thread_id);
+  // Gives the dentry the parent `parent_id`, which the caller has just fetched, or a later one. That takes at
+  // most two moves, however often the directory is renamed. For `timeout` and the result, see move_directory.
+  Task<bool> follow_directory(NodeId node_id, InodeId parent_id, Duration timeout);
+
+  // True if the directory or an ancestor is being moved.
+  bool is_path_moving(NodeId node_id);
+  // Compares the names of the directory and its ancestors with the servers, except those confirmed within
+  // `max_age`. Waits for each comparison and each move until `timeout` after its start.
+  Task<> update_path(NodeId node_id, Duration max_age, Duration timeout);
+
+  // A move needs the kernel's rename mutex and the old parent's lock, and does not queue for them. So while
+  // it is failing, the threads that would take them pause at a GETATTR. This is for one that holds no lock.
+  Task<> yield_to_move(pid_t thread_id, NodeId node_id);
+  // Has the same effect on a thread whose system calls the mount may not inspect.
+  void pause_after_rename(pid_t thread_id);
+  // For a thread whose system call the kernel will repeat, and which needs the node's move.
+  void pause_until_moved(pid_t thread_id, NodeId node_id);
+  void record_stale_reply(pid_t thread_id);
+  // Call it first for each GETATTR.
+  Task<> wait_if_paused(pid_t thread_id, NodeId node_id);
+
+  // Counts a lookup that began at `fetch_time` and found a directory. Returns its node, or 0 if the result is
+  // outdated and the lookup must be repeated. Fails with kStaleHandle if the path would miss a mount point.
+  Task<Result<NodeId>> add_directory(const NodeLocation& location, const Attributes& attributes,
+                                     pid_t thread_id, MonotonicTime fetch_time);
+  // Call it for the LOOKUP or RELEASE of a file, because a path or a descriptor can become a bind mount.
+  void record_file_use() { may_have_new_uses_ = true; }
+  // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
+  NodeId find_revalidated_node(const NodeLocation& location);
+  // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
+  // tree. Returns false if that would detach a mount below a directory that still exists.
+  Task<bool> may_invalidate_entry(NodeId node_id);
+  // Call it just before a RENAME reply that drops the nodes' dentries. Those of directories return to the
+  // tree.
+  void restore_entries(pid_t thread_id, std::vector<NodeId> node_ids);
+
+  // Returns the node for the lookup of an own thread, or 0.
+  NodeId answer_own_lookup(const NodeLocation& location);
+
+ private:
+  // Each pair is a location and the node that belongs there, from the root on.
+  using Plan = std::vector<std::pair<NodeLocation, NodeId>>;
+
+  struct Move {
+    explicit Move(EventLoop& loop) : start_time(loop.now()), advanced(loop) {}
+    MonotonicTime start_time;
+    Notifier advanced;
+    bool has_called_kernel = false;
+    bool needs_repeat = false;  // The path may have changed, or the entry been dropped, since its fetch.
+    std::optional<bool> has_succeeded;  // Absent while it runs.
+  };
+
+  // Starts a move, or joins the one that is running. Returns false if it has failed, or if the kernel's part
+  // has not ended within `timeout`, which happens if the waiting caller holds a lock that the move needs.
+  Task<bool> move_directory(NodeId node_id, Duration timeout);
+  Task<bool> wait_for_move(std::shared_ptr<Move> move, Duration timeout);
+  Task<> wait_for_running_moves();
+  // For a repeated call whose walk starts at `start_id`, and that failed for the move of `awaited_id`. Waits
+  // for the running moves that a temporary node cannot replace. Returns true if moves were running, and all
+  // have succeeded.
+  Task<bool> wait_before_restart(SystemCall call, NodeId awaited_id, NodeId start_id, MonotonicTime deadline);
+  Task<> handle_announcement(InodeId directory_id, Location destination);
+  Task<bool> scan_for_use(InodeId directory_id);
+  Task<> check_used_directories();
+  Task<> check_location(NodeId node_id);
+  // Starts a move that fetches the path at least `delay` from now, or makes the running one repeat.
+  void request_move(NodeId node_id, Duration delay = 0s);
+  Task<> move_after_reply(pid_t thread_id, std::vector<NodeId> node_ids);
+  Task<> run_move(NodeId node_id, Duration delay = 0s);
+  // Unhashes the dentry of a removed directory, so that getcwd fails inside it.
+  Task<> invalidate_entry(NodeId node_id);
+  Task<Status> apply_plan(Plan plan, MonotonicTime fetch_time);
+  Task<Status> try_move(NodeId node_id);
+  // Gives the node at the last location of `plan` a private name, and then moves it in the background.
+  Task<Status> vacate_location(NodeId node_id, Plan plan, MonotonicTime fetch_time);
+  // For a reply that returns the node at `destination`, on which the kernel tries to move it.
+  void record_departure(NodeId node_id, const NodeLocation& destination);
+  // True if the node has a parent other than that of `location`, and it was confirmed after `fetch_time`.
+  bool is_superseded(NodeId node_id, const NodeLocation& location, MonotonicTime fetch_time);
+  bool may_have_invisible_mount(NodeId node_id);
+  bool may_have_mounts(const DirectoryUses& uses, NodeId node_id);
+  // For a LOOKUP that finds the node under a new parent, and whose call would fail if the move failed.
+  Task<bool> needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call);
+  bool may_be_used(const DirectoryUses& uses, NodeId node_id);
+  std::string get_name_hint(InodeId directory_id);
+
+  EventLoop& loop_;
+  Client& client_;
+  KernelCaller& kernel_;
+  OwnRequestClock& clock_;
+  NodeTable& nodes_;
+  DirectoryUseScanner scanner_;
+  BindMountHandles bind_mounts_{client_, kernel_, nodes_};
+  PendingMoves pending_moves_;
+  absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
+  Plan running_plan_;
+  MonotonicTime plan_fetch_time_;
+  bool has_reached_plan_end_ = false;
+  bool is_plan_superseded_ = false;
+  bool has_conflicting_lookup_ = false;  // A reply has returned a node of the plan under another parent.
+  absl::flat_hash_set<NodeId> former_parents_;         // Of the directories in `moves_`.
+  absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
+  bool is_plan_contended_ = false;
+  GenerationCache<NodeLocation, NodeId> former_occupants_{64};
+  GenerationCache<NodeId, MonotonicTime> move_times_{64};
+  GenerationCache<InodeId, std::string> name_hints_{256};
+  absl::flat_hash_map<NodeId, MonotonicTime> check_start_times_;  // Of each running check_location.
+  Notifier check_finished_{loop_};
+  absl::flat_hash_set<NodeLocation> invalidated_locations_;  // Until the LOOKUP of invalidate_entry.
+  bool is_applying_plan_ = false;
+  bool may_have_new_uses_ = false;
+  Notifier plan_finished_;
+  RenameArbiter arbiter_;
+  RestartDetector restarts_{loop_};
+  TaskScope tasks_;
+  std::unique_ptr<DirectoryMoveListener> listener_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,105 @@
+// What the LOOKUP requests of each thread found. The kernel splits a system call into lookups, permission
+// checks and a final request that carries only names, and the history lets the mount treat them as one
+// operation. Memory is bounded: a record lasts for at least kCapacity later lookups.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "base/common/generation_cache.h"
+#include "base/common/units.h"
+#include "mount/dentries/node_table.h"
+
+namespace shoal {
+
+// The kernel reports thread id 0 for every thread outside the mount's pid namespace, so those of one user
+// share a history.
+struct CallingThread {
+  pid_t thread_id = 0;
+  uid_t uid = 0;
+
+  [[nodiscard]] std::uint64_t get_key() const { return std::uint64_t{uid} << 32 | thread_id; }
+};
+
+class LookupHistory {
+ public:
+  static constexpr std::size_t kCapacity = 16384;
+  // For this long after a shared history's result has changed, it is not known which one a caller received.
+  static constexpr Duration kAmbiguityPeriod = 1s;
+
+  // `node_id` is 0 for a missing name.
+  void record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id, MonotonicTime now);
+  // Call it for every request other than LOOKUP.
+  void record_other_request(CallingThread thread);
+  // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
+  void finish_rename(CallingThread thread) { threads_.erase(thread.get_key()); }
+
+  // Returns the node that the thread last found at `location`, or 0.
+  NodeId find_last_node(CallingThread thread, const NodeLocation& location);
+  // Removes and returns the node that the thread last found at `location`, which is the one that the kernel
+  // has locked and checked for a removal or rename.
+  std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location,
+                                        MonotonicTime now);
+  // A GETATTR follows most lookups, but a rename looks up two names in a row. If the thread's lookup of
+  // `location` is such a second one, returns the node of the first. Otherwise returns 0.
+  NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
+  // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
+  bool is_renaming(CallingThread thread);
+  // True if is_renaming is, or if the thread's previous request was a lookup in `directory`, as it is when
+  // the kernel has locked that directory to create or remove an entry.
+  bool may_hold_lock(CallingThread thread, NodeId directory);
+  // True if the thread's previous request was a lookup of a missing name in `directory`.
+  bool has_missed_name(CallingThread thread, NodeId directory);
+  // True if it was a lookup that returned `node_id`.
+  bool has_found_node(CallingThread thread, NodeId node_id);
+  // Returns the directory of the lookup among the thread's last two requests, or 0.
+  NodeId find_searched_directory(CallingThread thread);
+
+  // A rename's permission checks follow its last lookup, and need no move of a dentry. But if the kernel has
+  // refused that rename, the same requests begin the next path, and a LOOKUP then follows them.
+  void record_skipped_move(CallingThread thread) {
+    skipped_moves_[thread.thread_id] = SkippedMove::kNoLookup;
+  }
+  // These return true if the request must fail with ESTALE, because its path may have used such a dentry.
+  // `may_fail` is false for a LOOKUP whose failure would detach mounts.
+  bool must_restart_lookup(CallingThread thread, bool may_fail);
+  // For a GETATTR or RENAME.
+  bool must_restart_call(CallingThread thread, bool is_rename);
+
+  // For the GETATTR of a directory that another mount has removed, and whose dentry is below `parent`.
+  void record_removed_directory(CallingThread thread, NodeId parent) {
+    threads_[thread.get_key()].unverified_parent = parent;
+  }
+  // True if the thread's previous request was such a GETATTR below `node_id`, as it is when it follows "..".
+  bool has_left_removed_directory(CallingThread thread, NodeId node_id);
+
+ private:
+  enum class SkippedMove : std::uint8_t { kNoLookup, kLookupAnswered, kLookupRefused };
+
+  struct FoundNode {
+    NodeId node_id = 0;
+    MonotonicTime ambiguous_until;
+  };
+
+  struct ThreadState {
+    std::size_t location_hash = 0;  // Of the last request, if that was a lookup.
+    NodeId node_id = 0;
+    NodeId rename_source = 0;
+    int remaining_check_count = 0;
+    bool has_two_lookups = false;
+    NodeId unverified_parent = 0;
+    NodeId previous_unverified_parent = 0;
+    NodeId lookup_parent = 0;
+    NodeId previous_lookup_parent = 0;
+    NodeId previous_node_id = 0;
+  };
+
+  static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);
+
+  GenerationCache<std::size_t, FoundNode> found_nodes_{kCapacity};
+  GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
+  absl::flat_hash_map<pid_t, SkippedMove> skipped_moves_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,210 @@
+#include "mount/dentries/permission_installer.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+
+#include "mount/kernel/node_paths.h"
+#include "mount/procfs/caller_memory.h"
+#include "mount/procfs/id_map.h"
+#include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+// A thread that stays runnable for this long after a reply is taken to have applied it.
+constexpr Duration kResumeTimeout = 50ms;
+// A thread takes at most this long from the kernel's check of the owner, or its read of the attribute
+// version, to its request.
+constexpr Duration kCheckLifetime = 2s;
+constexpr Duration kRefreshRetryInterval = 2s;
+constexpr int kMaxDiscardCount = 10000;
+
+bool is_reported_as(PermissionBits sent, PermissionBits reported) {
+  if (reported.uid == kOverflowId && !is_mapped_uid(sent.uid)) sent.uid = kOverflowId;
+  if (reported.gid == kOverflowId && !is_mapped_gid(sent.gid)) sent.gid = kOverflowId;
+  return sent == reported;
+}
+
+// Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
+int refresh_inode(const FileDescriptor& node, struct statx& status) {
+  if (!node) return errno;
+  for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+    if (::statx(node.get(), "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &status) != 0) return errno;
+  }
+  return 0;
+}
+
+}  // namespace
+
+bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& attributes) {
+  NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr) return true;
+  const PermissionBits previous = std::exchange(node->sent_permissions, PermissionBits::extract(attributes));
+  if (previous.mode != 0 && previous != node->sent_permissions) {
+    node->has_installed_permissions = false;
+    invalidations_.erase(node_id);
+  }
+  if (previous.mode != 0 && previous.uid != attributes.uid)
+    former_owners_[node_id] = {previous.uid, loop_.now()};
+  nodes_.update_attributes(node_id, attributes);
+  return node->has_installed_permissions;
+}
+
+void PermissionInstaller::record_refresh(NodeId node_id, const Attributes& attributes) {
+  record_permissions(node_id, attributes);
+  if (!is_installing(node_id)) return;
+  installations_.at(node_id)->refreshed_permissions = PermissionBits::extract(attributes);
+  installations_.at(node_id)->has_names = attributes.link_count != 0;
+  installations_.at(node_id)->has_refreshed = true;
+}
+
+void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attributes& attributes,
+                                                     pid_t thread_id) {
+  NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr) return;
+  node->sent_permissions = PermissionBits::extract(attributes);
+  nodes_.update_attributes(node_id, attributes);
+  applied_replies_[node_id] = {thread_id, loop_.now() + kResumeTimeout};
+}
+
+std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, CallingThread thread) {
+  const FormerOwner* former = former_owners_.find(node_id);
+  const bool is_former_owner =
+      former != nullptr && former->uid == thread.uid && loop_.now() - former->replaced_at < kCheckLifetime;
+  const NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr) return std::nullopt;
+  const PermissionBits& sent = node->sent_permissions;
+  if ((is_former_owner || !node->has_installed_permissions) &&
+      !has_capabilities_over(thread.thread_id, sent.uid, sent.gid))
+    return std::nullopt;
+  return sent.uid;
+}
+
+bool PermissionInstaller::needs_installation(NodeId node_id) {
+  const NodeState* node = nodes_.find_state(node_id);
+  return node != nullptr && !node->has_installed_permissions;
+}
+
+Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration timeout) {
+  if (const Invalidation* invalidation = invalidations_.find(node_id);
+      invalidation != nullptr && loop_.now() < invalidation->next_refresh_time)
+    co_return false;
+  const bool is_first = !is_installing(node_id);
+  if (is_first) installations_.emplace(node_id, std::make_shared<Installation>(loop_));
+  const std::shared_ptr<Installation> installation = installations_.at(node_id);
+  const std::uint64_t waiter_number = ++installation->waiter_count;
+  if (is_first) tasks_.spawn(install_permissions(node_id));
+  const std::function<bool()> is_done = [&] {
+    const auto running = installations_.find(node_id);
+    return installation->released_count >= waiter_number || running == installations_.end() ||
+           running->second != installation;
+  };
+  co_await clock_.wait_for(installation->advanced, timeout, is_done);
+  co_return installation->released_count >= waiter_number;
+}
+
+Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time,
+                                              Duration timeout) {
+  const bool is_installed = co_await wait_for_installation(node_id, timeout);
+  if (is_installed) co_return true;
+  if (Invalidation* invalidation = invalidations_.find(node_id);
+      invalidation != nullptr && (invalidation->answered_thread_ids.contains(thread_id) ||
+                                  arrival_time >= invalidation->sent_at + kCheckLifetime)) {
+    if (!std::exchange(invalidation->has_allowed_check, true))
+      first_check_replies_[node_id] = {thread_id, loop_.now() + kCheckLifetime};
+    co_return true;
+  }
+  record_caller(node_id, thread_id);
+  co_return co_await is_calling_fstat(thread_id);
+}
+
+void PermissionInstaller::record_caller(NodeId node_id, pid_t thread_id) {
+  Invalidation* invalidation = invalidations_.find(node_id);
+  if (invalidation != nullptr && thread_id != 0 && loop_.now() < invalidation->sent_at + kCheckLifetime)
+    invalidation->answered_thread_ids.insert(thread_id);
+}
+
+// fstat checks no permission, and reports the reply even if the kernel discards it.
+Task<bool> PermissionInstaller::is_calling_fstat(pid_t thread_id) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, 1s);
+  if (!call || !call->is_fstat()) co_return false;
+  if (call->number == SYS_fstat || call->arguments[1] == 0) co_return true;
+  const std::function<int()> check_path = [thread_id, address = call->arguments[1]] {
+    return read_caller_path(thread_id, address) == std::filesystem::path() ? 0 : ESTALE;
+  };
+  const int error_number = co_await kernel_.call(check_path);
+  co_return error_number == 0;
+}
+
+Task<> PermissionInstaller::delay_write(NodeId node_id) {
+  const std::shared_ptr<Installation> installation = installations_.at(node_id);
+  co_await installation->advanced.wait_for(loop_.now() - installation->start_time + kResumeTimeout);
+}
+
+Task<> PermissionInstaller::wait_for_applied_reply(const AppliedReply* found) {
+  if (found == nullptr) co_return;
+  const AppliedReply reply = *found;
+  while (loop_.now() < reply.deadline &&
+         (!is_visible_in_proc(reply.thread_id) || is_runnable(reply.thread_id)))
+    co_await sleep_for(loop_, 200us);
+}
+
+Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
+  if (!names && nodes_.find_attributes(node_id)) co_return ENOENT;
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  installations_.at(node_id)->has_refreshed = false;
+  const auto status = std::make_shared<struct statx>();
+  const std::function<int()> refresh = [mount_point = kernel_.get_mount_point(), names, node_id, inode_id,
+                                        status] {
+    return refresh_inode(
+        names ? open_names(mount_point, *names) : open_private_name(mount_point, node_id, inode_id), *status);
+  };
+  const int error_number = co_await kernel_.call_for_node(node_id, refresh);
+  if (error_number != 0) co_return error_number;
+  if (names ? status->stx_ino != inode_id : !installations_.at(node_id)->has_refreshed) co_return EXDEV;
+  if (!names && status->stx_nlink == 0 && installations_.at(node_id)->has_names) co_return EAGAIN;
+  const PermissionBits reported{status->stx_mode, status->stx_uid, status->stx_gid};
+  co_return is_reported_as(installations_.at(node_id)->refreshed_permissions, reported) ? 0 : EAGAIN;
+}
+
+Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
+  if (invalidations_.find(node_id) == nullptr) {
+    // The kernel must not discard the reply on which the earlier checks depend.
+    co_await wait_for_applied_reply(first_check_replies_.find(node_id));
+    kernel_.invalidate_attributes(node_id);
+    invalidations_[node_id].sent_at = loop_.now();
+  }
+  invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
+}
+
+Task<> PermissionInstaller::install_permissions(NodeId node_id) {
+  const std::shared_ptr<Installation> installation = installations_.at(node_id);
+  int discard_count = 0;
+  while (needs_installation(node_id) || installation->released_count < installation->waiter_count) {
+    // Such a reply would overwrite the installed permissions.
+    co_await wait_for_applied_reply(applied_replies_.find(node_id));
+    const std::uint64_t waiter_count = installation->waiter_count;
+    if (const NodeState* node = nodes_.find_state(node_id))
+      installation->refreshed_permissions = node->sent_permissions;
+    const int error_number = co_await refresh_permissions(node_id);
+    if (error_number == EAGAIN && ++discard_count < kMaxDiscardCount) continue;
+    if (error_number != 0) {
+      if (nodes_.find_attributes(node_id)) co_await invalidate_directory(node_id);
+      break;
+    }
+    if (NodeState* node = nodes_.find_state(node_id))
+      node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
+    discard_count = 0;
+    installation->released_count = waiter_count;
+    installation->advanced.notify_all();
+  }
+  installations_.erase(node_id);
+  installation->advanced.notify_all();
+}
+
+}  // namespace shoal

@@ -1,0 +1,168 @@
+#include "mount/kernel/kernel_session.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+#include <cstdlib>
+
+#include "mount/kernel/blocking_reply.h"
+#include "mount/operations/operation_table.h"
+
+namespace shoal {
+namespace {
+
+// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: shared mappings of files that use direct I/O.
+constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
+// FUSE_NO_EXPORT_SUPPORT of Linux 6.9. A file handle holds a node id, which does not outlast the kernel's
+// inode.
+constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
+// FUSE_HAS_SYNCFS of protocol 7.47. The kernel offers it only to a mount with CAP_SYS_ADMIN.
+constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
+// FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
+// FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
+constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
+                                          kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
+constexpr int kSecondFlagsShift = 32;
+// Server requests and replies wait for the end of a batch, while their callers may hold a directory's lock.
+constexpr int kMaxRequestsPerIteration = 8;
+// Read-ahead can wait for a recall, whose writeback must not be queued behind it.
+constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
+constexpr unsigned kCongestionThreshold = 192;
+
+std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
+  const auto* header = static_cast<const fuse_in_header*>(init_request.mem);
+  const auto* init = reinterpret_cast<const fuse_init_in*>(header + 1);
+  const std::uint64_t second_flags = (init->flags & FUSE_INIT_EXT) != 0 ? init->flags2 : 0;
+  return init->flags | second_flags << kSecondFlagsShift;
+}
+
+bool is_direct_read(const fuse_in_header* header) {
+  return header->opcode == FUSE_READ &&
+         (reinterpret_cast<const fuse_read_in*>(header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0;
+}
+
+}  // namespace
+
+KernelSession::~KernelSession() {
+  watch_.reset();
+  std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
+  if (session_ == nullptr) return;
+  fuse_session_unmount(session_);
+  fuse_session_destroy(session_);
+}
+
+Status KernelSession::create_session(const std::vector<std::string>& options) {
+  fuse_args arguments = {};
+  fuse_opt_add_arg(&arguments, "shoal");
+  for (const std::string& option : options) fuse_opt_add_arg(&arguments, ("-o" + option).c_str());
+  const fuse_lowlevel_ops operations = make_operation_table();
+  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
+  fuse_opt_free_args(&arguments);
+  if (session_ != nullptr) return {};
+  return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", fmt::join(options, ","));
+}
+
+Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
+                                              std::vector<std::string> options) {
+  file_system_ = &file_system;
+  SHOAL_CO_TRY(create_session(options));
+  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
+    co_return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
+                         mount_point.string());
+  }
+  const fuse_custom_io io = {
+      .writev =
+          [](int /*descriptor*/, iovec* parts, int part_count, void* session) {
+            return static_cast<KernelSession*>(session)->write_reply(std::span(parts, part_count));
+          },
+      .read =
+          [](int /*descriptor*/, void* buffer, std::size_t size, void* session) {
+            return static_cast<KernelSession*>(session)->request_reader_->read_request(
+                {static_cast<char*>(buffer), size});
+          }};
+  const int descriptor = fuse_session_fd(session_);
+  SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
+  SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
+  SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
+  request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
+  size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](std::string message) {
+    if (!watch_) return;
+    fuse_buf buffer = {.size = message.size(), .mem = message.data()};
+    request_flags_ = extract_request_flags(buffer);
+    request_flags_.is_repeated = true;
+    fuse_session_process_buf(session_, &buffer);
+  });
+  watch_ = loop_.watch_descriptor(descriptor, [this] { read_requests(); });
+  co_return co_await initialized_.get_future();
+}
+
+void KernelSession::stop_reading() {
+  kernel_.cancel_retrievals();
+  watchdog_.keep_entries();
+  watch_.reset();
+  initialized_.set_value(make_error(ErrorCode::kIo, "the FUSE connection ended before it was initialized"));
+  ended_.set_value(true);
+}
+
+void KernelSession::configure_connection(fuse_conn_info& connection) {
+  connection.max_write = kChunkSize;
+  connection.max_background = kMaxBackgroundRequests;
+  connection.congestion_threshold = kCongestionThreshold;
+  // A symbolic link's target never changes, and inode ids are not reused.
+  connection.want |= connection.capable & FUSE_CAP_CACHE_SYMLINKS;
+  // A default ACL replaces the umask, so the kernel must not apply that.
+  connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
+  // O_TRUNC then sends a SETATTR. The kernel would apply the reply to OPEN without the inode's lock.
+  connection.want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
+  extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
+  if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
+  // A cached read then needs valid attributes, so it does not depend on the watchdog.
+  connection.want |= FUSE_CAP_AUTO_INVAL_DATA;
+  file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_),
+                                                        (extra_init_flags_ & kReceiveSyncfs) != 0);
+  kernel_.set_protocol_minor(connection.proto_minor);
+  initialized_.set_value({});
+}
+
+void KernelSession::read_requests() {
+  for (int request_index = 0;
+       request_index < kMaxRequestsPerIteration || request_reader_->has_forwarded_request();
+       ++request_index) {
+    const int size = fuse_session_receive_buf(session_, &buffer_);
+    if (size == -EAGAIN || size == -EINTR) return;
+    if (size <= 0) {
+      stop_reading();
+      return;
+    }
+    const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+    if (header->opcode == FUSE_NOTIFY_REPLY) {
+      watchdog_.record_marker(header->unique);
+      kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
+      continue;
+    }
+    if (file_system_->get_sync_barrier().handle_request(*header)) continue;
+    if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
+    size_reply_guard_->record_request(header);
+    if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
+    request_flags_ = extract_request_flags(buffer_);
+    fuse_session_process_buf(session_, &buffer_);
+  }
+}
+
+ssize_t KernelSession::write_reply(std::span<iovec> parts) {
+  if (const std::uint64_t flags = std::exchange(extra_init_flags_, 0); flags != 0 && parts.size() == 2) {
+    auto* init = static_cast<fuse_init_out*>(parts[1].iov_base);
+    init->flags |= static_cast<std::uint32_t>(flags);
+    init->flags2 |= static_cast<std::uint32_t>(flags >> kSecondFlagsShift);
+  }
+  const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
+  if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
+  request_reader_->record_reply(header->unique);
+  if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
+  if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
+    return write_blocking_reply(kernel_, fuse_session_fd(session_), parts);
+  return ::writev(fuse_session_fd(session_), parts.data(), static_cast<int>(parts.size()));
+}
+
+}  // namespace shoal

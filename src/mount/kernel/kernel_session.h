@@ -1,0 +1,70 @@
+// The connection to the kernel. It reads /dev/fuse on the event loop's thread, and operations reply when
+// they finish, so any number of requests are in progress at once.
+// Lifetime: destroy the FileSystem first, because its unfinished operations reply when they are cancelled.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/runtime/asio_event_loop.h"
+#include "mount/file_system.h"
+#include "mount/kernel/libfuse.h"
+#include "mount/kernel/request_timer.h"
+#include "mount/watchdog/shared_requests.h"
+#include "mount/watchdog/size_reply_guard.h"
+
+namespace shoal {
+
+class KernelSession {
+ public:
+  KernelSession(AsioEventLoop& loop, KernelCaller& kernel, Watchdog& watchdog)
+      : loop_(loop), kernel_(kernel), watchdog_(watchdog), initialized_(loop), ended_(loop) {}
+  KernelSession(const KernelSession&) = delete;
+  KernelSession& operator=(const KernelSession&) = delete;
+  // Unmounts, if the file system is still mounted.
+  ~KernelSession();
+
+  // Returns once the kernel's INIT request is answered. `options` are those of mount.fuse3(8).
+  Task<Status> mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
+                                 std::vector<std::string> options);
+  // Returns after an unmount or stop_reading(). Call it once.
+  Future<bool> wait_until_ended() { return ended_.get_future(); }
+  void stop_reading();
+  // Requests are timed only if this is called. `timer` outlives the session.
+  void set_request_timer(RequestTimer& timer) { timer_ = &timer; }
+
+  // For libfuse's callbacks.
+  [[nodiscard]] FileSystem& get_file_system() const { return *file_system_; }
+  [[nodiscard]] const RequestFlags& get_request_flags() const { return request_flags_; }
+  void configure_connection(fuse_conn_info& connection);
+
+ private:
+  Status create_session(const std::vector<std::string>& options);
+  void read_requests();
+  ssize_t write_reply(std::span<iovec> parts);
+
+  AsioEventLoop& loop_;
+  KernelCaller& kernel_;
+  Watchdog& watchdog_;
+  FileSystem* file_system_ = nullptr;
+  RequestTimer* timer_ = nullptr;
+  fuse_session* session_ = nullptr;
+  fuse_buf buffer_ = {};
+  RequestFlags request_flags_;  // Of the request in `buffer_`.
+  std::unique_ptr<DescriptorWatch> watch_;
+  std::optional<RequestReader> request_reader_;
+  std::optional<SizeReplyGuard> size_reply_guard_;
+  absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
+  // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
+  std::uint64_t extra_init_flags_ = 0;
+  Promise<Status> initialized_;
+  Promise<bool> ended_;
+};
+
+}  // namespace shoal

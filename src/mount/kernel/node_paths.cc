@@ -1,0 +1,100 @@
+#include "mount/kernel/node_paths.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <glob.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+
+#include <cerrno>
+#include <charconv>
+#include <fstream>
+#include <set>
+
+namespace shoal {
+namespace {
+
+using std::filesystem::path;
+
+// Returns the paths in /proc that may lead to `device`.
+std::vector<path> list_process_paths(dev_t device) {
+  glob_t matches = {};
+  // A namespace's mount points are reached through its first process, and any other can exit meanwhile.
+  ::glob("/proc/{self/root,[0-9]*/{root,cwd,fd/*}}", GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
+  const std::vector<path> links(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  ::globfree(&matches);
+  std::vector<path> paths;
+  std::set<FileId> namespaces;
+  for (const path& link : links) {
+    if (get_file_id(AT_FDCWD, link).first == device) paths.push_back(link);
+    if (link.filename() != "root" ||
+        !namespaces.insert(get_file_id(AT_FDCWD, link.parent_path() / "ns/mnt")).second)
+      continue;
+    std::ifstream text(link.parent_path() / "mountinfo");
+    for (const auto& [mount_id, mount] : parse_mount_records(text)) {
+      if (mount.device == device) paths.emplace_back(link.string() + mount.mount_point);
+    }
+  }
+  return paths;
+}
+
+}  // namespace
+
+std::string make_private_name(NodeId node_id) { return fmt::format("{:0{}}", node_id, kMaxNameLength + 1); }
+
+std::optional<NodeId> parse_private_name(std::string_view name) {
+  NodeId node_id = 0;
+  if (name.size() <= kMaxNameLength || std::from_chars(name.begin(), name.end(), node_id).ec != std::errc())
+    return std::nullopt;
+  return node_id;
+}
+
+FileDescriptor open_name(const FileDescriptor& directory, const std::string& name) {
+  const open_how how{.flags = O_PATH | O_NOFOLLOW | O_CLOEXEC, .resolve = RESOLVE_NO_XDEV};
+  return FileDescriptor(
+      static_cast<int>(::syscall(SYS_openat2, directory.get(), name.c_str(), &how, sizeof(how))));
+}
+
+FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::string>& names) {
+  FileDescriptor descriptor = open_mount_root(mount_point);
+  if (!descriptor) return descriptor;
+  if (const int copy = ::open_tree(descriptor.get(), "", AT_EMPTY_PATH | OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC);
+      copy >= 0)
+    descriptor = FileDescriptor(copy);
+  for (const std::string& name : names) {
+    if (descriptor) descriptor = open_name(descriptor, name);
+  }
+  return descriptor;
+}
+
+FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
+                                 std::optional<InodeId> inode_id,
+                                 const std::function<bool(const FileDescriptor&)>& is_usable) {
+  const std::string name = make_private_name(node_id);
+  const auto is_accepted = [&](const FileDescriptor& node) { return !is_usable || is_usable(node); };
+  if (FileDescriptor node = open_names(mount_point, {name});
+      node ? is_accepted(node) : errno != ENODEV && errno != EACCES)
+    return node;
+  int error_number = ENODEV;
+  for (const path& process_path : list_process_paths(mount_point.device)) {
+    FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
+    const auto [device, found_inode_id] = get_file_id(file.get(), "");
+    if (device != mount_point.device) continue;
+    if (found_inode_id == inode_id && is_accepted(file)) return file;
+    if (FileDescriptor node = open_name(file, name); node && is_accepted(node)) return node;
+    if (errno == ESTALE) error_number = ESTALE;
+  }
+  errno = error_number;
+  return {};
+}
+
+bool visit_process_descriptors(const MountPoint& mount_point, InodeId inode_id,
+                               const std::function<bool(const FileDescriptor&)>& function) {
+  return std::ranges::any_of(list_process_paths(mount_point.device), [&](const path& process_path) {
+    const FileDescriptor file(::open(process_path.c_str(), O_PATH | O_CLOEXEC));
+    return get_file_id(file.get(), "") == FileId(mount_point.device, inode_id) && function(file);
+  });
+}
+
+}  // namespace shoal

@@ -1,0 +1,52 @@
+// One request from the kernel. It is answered exactly once: the first reply wins.
+//
+// The kernel keeps a caller, even a killed one, blocked until its request is answered. By default signals
+// are ignored, so that no call fails with EINTR and no mutation takes effect after its caller has ended.
+#pragma once
+
+#include "base/runtime/event_loop.h"
+#include "mount/dentries/lookup_history.h"
+#include "mount/kernel/libfuse.h"
+#include "posix/caller.h"
+
+namespace shoal {
+
+class Request {
+ public:
+  Request(EventLoop& loop, fuse_req_t handle, Caller caller, bool is_repeated);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  // Replies ENOTCONN if the mount ends before the operation.
+  ~Request();
+
+  [[nodiscard]] const Caller& get_caller() const { return caller_; }
+  [[nodiscard]] pid_t get_thread_id() const { return thread_.thread_id; }
+  [[nodiscard]] CallingThread get_thread() const { return thread_; }
+  // True if its change has taken effect, and only the reply was withheld; see size_reply_guard.h.
+  [[nodiscard]] bool is_repeated() const { return is_repeated_; }
+
+  // For operations without side effects: replies EINTR if the caller is killed while the operation runs.
+  void enable_abandonment();
+  [[nodiscard]] bool is_answered() const { return handle_ == nullptr; }
+  // Returns true once the caller has received any signal.
+  [[nodiscard]] bool is_interrupted() const {
+    return handle_ == nullptr || fuse_req_interrupted(handle_) != 0;
+  }
+
+  // Calls a fuse_reply_* function. Returns false if the kernel did not receive this reply.
+  template <typename ReplyFunction, typename... Arguments>
+  bool send_reply(ReplyFunction function, Arguments... arguments) {
+    return handle_ != nullptr && function(std::exchange(handle_, nullptr), arguments...) == 0;
+  }
+
+ private:
+  void abandon_if_killed();
+
+  fuse_req_t handle_;
+  CallingThread thread_;
+  Caller caller_;
+  bool is_repeated_;
+  Timer interrupt_timer_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,131 @@
+#include "mount/mount_options.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string.hpp>
+
+#include "base/settings/quantity.h"
+
+namespace shoal {
+namespace {
+
+constexpr auto kKernelOptions = std::to_array<std::string_view>(
+    {"suid", "nosuid", "dev", "nodev", "exec", "noexec", "sync", "async", "dirsync"});
+// Options for mount(8) and systemd, and the access time options: reading never changes the access time.
+// default_permissions is always on.
+constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
+    {"defaults", "default_permissions", "auto", "noauto", "user", "nouser", "users", "owner", "group",
+     "_netdev", "nofail", "comment", "atime", "noatime", "relatime", "norelatime", "nodiratime",
+     "strictatime", "lazytime"});
+
+struct OptionDefinition {
+  std::string_view name;
+  std::string_view value_name;  // Empty for a flag.
+  std::string_view description;
+  Status (*apply)(std::string_view value, MountOptions& options);
+};
+
+template <auto kMember, bool kValue = true>
+Status set_flag(std::string_view /*value*/, MountOptions& options) {
+  options.*kMember = kValue;
+  return {};
+}
+
+template <auto kMember>
+Status set_text(std::string_view value, MountOptions& options) {
+  options.*kMember = value;
+  return {};
+}
+
+template <auto kMember>
+Status set_duration(std::string_view value, MountOptions& options) {
+  SHOAL_ASSIGN(options.*kMember, parse_duration(value));
+  return {};
+}
+
+constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
+    {"config", "FILE", "The cluster's client.toml", set_text<&MountOptions::config_path>},
+    {"ro", "", "Refuse changes with EROFS", set_flag<&MountOptions::is_read_only>},
+    {"rw", "", "Allow changes; the default", set_flag<&MountOptions::is_read_only, false>},
+    {"allow_other", "", "Let all users of this host use the mount, subject to file permissions",
+     set_flag<&MountOptions::allows_other_users>},
+    {"page_cache", "", "Before Linux 6.6, use the page cache, for shared mmap; I/O is then not atomic",
+     set_flag<&MountOptions::uses_page_cache>},
+    {"log_file", "FILE", "Append the log to this file instead of syslog", set_text<&MountOptions::log_path>},
+    {"metrics_address", "HOST:PORT", "Serve Prometheus metrics", set_text<&MountOptions::metrics_address>},
+    {"connect_timeout", "DURATION", "How long to wait for the first server's answer",
+     set_duration<&MountOptions::connect_timeout>},
+    {"spin_duration", "DURATION",
+     "Longest busy wait for the next event; 800us lowers latency and costs up to a core",
+     set_duration<&MountOptions::spin_duration>},
+});
+
+bool contains(const auto& names, std::string_view name) {
+  return std::ranges::find(names, name) != names.end();
+}
+
+std::string format_syntax(const OptionDefinition& definition) {
+  return fmt::format("{}{}{}", definition.name, definition.value_name.empty() ? "" : "=",
+                     definition.value_name);
+}
+
+Status apply_defined_option(const OptionDefinition& definition, std::string_view option,
+                            MountOptions& options) {
+  if (definition.value_name.empty() != (option == definition.name)) {
+    return make_error(ErrorCode::kInvalidArgument, "expected {}", format_syntax(definition));
+  }
+  return definition.apply(option.substr(std::min(definition.name.size() + 1, option.size())), options);
+}
+
+Status apply_option(std::string_view option, MountOptions& options) {
+  const std::string_view name = option.substr(0, option.find('='));
+  const auto* definition = std::ranges::find(kOptionDefinitions, name, &OptionDefinition::name);
+  if (definition != kOptionDefinitions.end()) {
+    const Status status = apply_defined_option(*definition, option, options);
+    return status ? Status()
+                  : make_error(status.code(), "mount option \"{}\": {}", option, status.error().message);
+  }
+  if (contains(kKernelOptions, option)) {
+    options.kernel_options.emplace_back(option);
+  } else if (!contains(kIgnoredOptions, name) && !boost::istarts_with(name, "x-")) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown mount option \"{}\"", option);
+  }
+  return {};
+}
+
+}  // namespace
+
+Status apply_option_list(std::string_view option_list, MountOptions& options) {
+  std::vector<std::string> items;
+  boost::split(items, option_list, boost::is_any_of(","));
+  for (const std::string& item : items) {
+    if (!item.empty()) SHOAL_TRY(apply_option(item, options));
+  }
+  return {};
+}
+
+std::vector<std::pair<std::string, std::string>> describe_mount_options() {
+  std::vector<std::pair<std::string, std::string>> descriptions;
+  descriptions.reserve(kOptionDefinitions.size() + 2);
+  for (const OptionDefinition& definition : kOptionDefinitions) {
+    descriptions.emplace_back(format_syntax(definition), definition.description);
+  }
+  descriptions.emplace_back(fmt::format("{}", fmt::join(kKernelOptions, ", ")),
+                            "Passed to the kernel. The default is nosuid,nodev");
+  descriptions.emplace_back(fmt::format("{}, x-*", fmt::join(kIgnoredOptions, ", ")), "Accepted and ignored");
+  return descriptions;
+}
+
+std::vector<std::string> make_fuse_options(const MountOptions& options) {
+  std::string source = boost::replace_all_copy(options.config_path.string(), "\\", "\\\\");
+  boost::replace_all(source, ",", "\\,");
+  std::vector<std::string> fuse_options = options.kernel_options;
+  fuse_options.insert(fuse_options.end(), {"subtype=shoal", "default_permissions", "fsname=" + source,
+                                           options.is_read_only ? "ro" : "rw"});
+  if (options.allows_other_users) fuse_options.emplace_back("allow_other");
+  return fuse_options;
+}
+
+}  // namespace shoal

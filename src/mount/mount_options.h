@@ -1,0 +1,38 @@
+// The options of a mount, and their form in the -o lists of mount(8) and fstab.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/common/result.h"
+#include "base/common/units.h"
+#include "base/runtime/spinner.h"
+
+namespace shoal {
+
+struct MountOptions {
+  std::filesystem::path config_path;
+  std::filesystem::path mount_point;
+  std::filesystem::path log_path;  // Empty: stderr in the foreground, otherwise syslog.
+  std::string metrics_address;     // Empty: no metrics.
+  Duration connect_timeout = 10s;
+  Duration spin_duration = SpinOptions().max_duration;
+  bool is_foreground = false;
+  bool is_read_only = false;
+  bool allows_other_users = false;
+  bool uses_page_cache = false;
+  std::vector<std::string> kernel_options;  // Passed on to libfuse.
+};
+
+// Applies a comma-separated list. A later option overrides an earlier one; an unknown one is an error.
+Status apply_option_list(std::string_view option_list, MountOptions& options);
+
+// Returns each option of such a list, as (syntax, description).
+std::vector<std::pair<std::string, std::string>> describe_mount_options();
+
+// Returns the options for libfuse.
+std::vector<std::string> make_fuse_options(const MountOptions& options);
+
+}  // namespace shoal

@@ -1,0 +1,138 @@
+// Fetches the attributes for a GETATTR, and verifies the location of a directory's dentry.
+#include "mount/file_system.h"
+#include "mount/procfs/rename_call.h"
+#include "mount/procfs/system_call.h"
+
+namespace shoal {
+namespace {
+
+// For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
+constexpr Duration kWideCheckTimeout = 5ms;
+constexpr Duration kNarrowCheckTimeout = 200us;
+// An older LOOKUP may belong to an earlier call, such as open(O_PATH).
+constexpr Duration kMaxWalkStepTime = 1ms;
+// For a caller that may hold a lock that a move needs.
+constexpr Duration kPathUpdateTimeout = 1s;
+
+}  // namespace
+
+// Servers keep no removed directory, but it can still be open, be a working directory, or be the result of
+// the current system call's lookup. As on a local disk, it then has no links. The kernel sends no OPEN
+// for a FIFO, socket or device, so servers also free those while they are in use.
+Result<Attributes> FileSystem::map_missing_node(NodeId node_id, Result<Attributes> fetched) const {
+  if (fetched.code() != ErrorCode::kNotFound) return fetched;
+  std::optional<Attributes> attributes = nodes_.find_last_attributes(node_id);
+  if (!attributes) return ErrorCode::kStaleHandle;
+  attributes->link_count = 0;
+  return *attributes;
+}
+
+// The installation for a non-directory needs the root's lock, which an unrelated call can hold for a LOOKUP
+// and a change. Only a link into the root holds that lock during its own permission check.
+Duration FileSystem::get_installation_timeout(const Request& request, NodeId node_id) {
+  if (nodes_.find_attributes(node_id) || lookup_history_.has_missed_name(request.get_thread(), kRootNodeId))
+    return PermissionInstaller::kTimeout;
+  return PermissionInstaller::kTimeout + 2 * client_.get_router().get_request_timeout();
+}
+
+Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
+                                                                      NodeId node_id) {
+  std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
+      (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
+    co_return std::nullopt;
+  }
+  const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), timeout);
+  if (!call || !call->only_checks_permissions()) co_return std::nullopt;
+  const Result<Attributes> current = co_await get_permissions(node_id);
+  last = nodes_.find_attributes(node_id);
+  if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
+      !mover_.confirm_parent(node_id, current->parent_id)) {
+    co_return std::nullopt;
+  }
+  co_return last;
+}
+
+// That directory may have moved before its removal, and no server knows its last parent. If the request only
+// begins the caller's next path, the kernel's second attempt succeeds.
+Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
+  if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
+  co_return call && call->uses_only_descriptor() ? Status() : ErrorCode::kStaleHandle;
+}
+
+// getcwd follows chdir without a request, and PermissionInstaller reaches a directory by its path.
+Task<bool> FileSystem::update_directory_path(const Request& request, NodeId node_id,
+                                             const Attributes& attributes) {
+  const CallingThread thread = request.get_thread();
+  const NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || node_id == kRootNodeId) co_return false;
+  const bool is_moving = mover_.is_path_moving(node_id);
+  const bool delays_installation =
+      is_moving &&
+      (!node->has_installed_permissions || node->sent_permissions != PermissionBits::extract(attributes));
+  // The caller's walk has just verified the path.
+  if (!is_moving && lookup_history_.has_found_node(thread, node_id) &&
+      loop_.now() - node->name_confirmation_time < kMaxWalkStepTime)
+    co_return false;
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  if (call && call->changes_working_directory()) {
+    co_await mover_.update_path(node_id, /*max_age=*/0s, client_.get_router().get_request_timeout());
+    co_return true;
+  }
+  if ((call && !delays_installation) || lookup_history_.is_renaming(thread)) co_return false;
+  co_await mover_.update_path(node_id, DirectoryMover::kCheckPeriod, kPathUpdateTimeout);
+  co_return is_moving;
+}
+
+Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId node_id) {
+  if (lookup_history_.must_restart_call(request.get_thread(), /*is_rename=*/false))
+    co_return ErrorCode::kStaleHandle;
+  SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
+  const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
+  if (sufficient) co_return *sufficient;
+  const auto fetch_current = [&]() -> Task<Result<Attributes>> {
+    SHOAL_CO_ASSIGN(
+        const Attributes attributes,
+        map_missing_node(node_id, co_await fetch_required_attributes(request, nodes_.get_inode_id(node_id))));
+    const std::optional<Attributes> last = nodes_.find_attributes(node_id);
+    if (last && !attributes.is_wide && last->change_time != attributes.change_time)
+      directory_checks_.record_change(node_id, loop_.now());
+    if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
+      const NodeId parent = nodes_.get_location(node_id).parent;
+      lookup_history_.record_removed_directory(request.get_thread(), parent);
+    }
+    co_return attributes;
+  };
+  SHOAL_CO_ASSIGN(Attributes attributes, co_await fetch_current());
+  if (!S_ISDIR(attributes.mode) || is_own_request(request)) co_return attributes;
+  if (attributes.link_count == 0 || mover_.has_parent(node_id, attributes.parent_id)) {
+    const bool has_waited = co_await update_directory_path(request, node_id, attributes);
+    if (has_waited) {
+      SHOAL_CO_ASSIGN(attributes, co_await fetch_current());
+    }
+  }
+  if (attributes.link_count == 0 || mover_.confirm_parent(node_id, attributes.parent_id))
+    co_return attributes;
+  const CallingThread thread = request.get_thread();
+  const bool is_renaming = lookup_history_.is_renaming(thread);
+  const bool follows_lookup = lookup_history_.may_hold_lock(thread, node_id);
+  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  // The move can need any directory's lock, so only a caller that is known to hold none waits longer.
+  Duration timeout = DirectoryMover::kMoveTimeout;
+  if (call && !call->may_hold_directory_lock(follows_lookup))
+    timeout = client_.get_router().get_request_timeout();
+  // No move can succeed under the rename mutex.
+  if (is_renaming && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
+  const bool may_skip_move = is_renaming && call && is_rename(*call);
+  const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
+  if (!is_moved && may_skip_move) lookup_history_.record_skipped_move(thread);
+  if (is_moved || may_skip_move) co_return co_await fetch_current();
+  // The kernel releases its locks and resolves the paths again.
+  lookup_history_.finish_rename(request.get_thread());
+  mover_.pause_until_moved(request.get_thread_id(), node_id);
+  co_return ErrorCode::kStaleHandle;
+}
+
+}  // namespace shoal

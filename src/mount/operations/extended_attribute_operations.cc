@@ -1,0 +1,129 @@
+// The probes for security labels and capabilities get EOPNOTSUPP without a request to a server.
+#include <linux/xattr.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "mount/file_system.h"
+#include "mount/procfs/id_map.h"
+#include "mount/procfs/system_call.h"
+#include "mount/volume_attribute.h"
+#include "posix/acl.h"
+#include "posix/extended_attributes.h"
+
+namespace shoal {
+namespace {
+
+void reply_value(Request& request, std::string_view value, std::size_t max_size) {
+  if (max_size == 0) {
+    request.send_reply(fuse_reply_xattr, value.size());
+  } else if (value.size() > max_size) {
+    request.send_reply(fuse_reply_err, ERANGE);
+  } else {
+    request.send_reply(fuse_reply_buf, value.data(), value.size());
+  }
+}
+
+bool is_unmapped(const AclEntry& entry) {
+  return (entry.tag == ACL_USER && !is_mapped_uid(entry.id)) ||
+         (entry.tag == ACL_GROUP && !is_mapped_gid(entry.id));
+}
+
+bool may_return_attribute(const SystemCall& call) {
+  // The literals are getxattrat, and the three 32-bit calls of x86 and Arm.
+  constexpr auto kNumbers =
+      std::to_array<long>({SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, 464, 229, 230, 231});
+  return call.is_io_uring_worker || std::ranges::count(kNumbers, call.number) != 0;
+}
+
+// The kernel fails with EINVAL if an ACL has an id that the mount's user namespace does not map. A permission
+// check gets an ACL without those entries. A program does not, because it could store that ACL again.
+Task<std::string> remove_unmapped_entries(EventLoop& loop, const Request& request, std::uint32_t owner_gid,
+                                          std::string value) {
+  Result<Acl> acl = parse_acl(value);
+  if (!acl || std::ranges::none_of(*acl, is_unmapped)) co_return value;
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop, request.get_thread_id(), 1s, AcceptedAbi::kAny);
+  if (!call || may_return_attribute(*call)) co_return value;
+  // A caller's uid and gid are always mapped. But an unmapped supplementary group can be that of any
+  // unmapped entry or the unmapped owning group, whose entry then applies instead of ACL_OTHER.
+  if (request.get_caller().is_in_group(kOverflowId)) {
+    for (const AclEntry& entry : *acl) {
+      if ((entry.tag == ACL_GROUP && is_unmapped(entry)) ||
+          (entry.tag == ACL_GROUP_OBJ && !is_mapped_gid(owner_gid)))
+        acl->back().permissions &=
+            entry.permissions & std::ranges::find(*acl, ACL_MASK, &AclEntry::tag)->permissions;
+    }
+  }
+  std::erase_if(*acl, is_unmapped);
+  co_return encode_acl(*acl);
+}
+
+// The kernel holds back writeback during a truncation's SETATTR, so two mounts that then recall each other's
+// modified pages deadlock. The probe for capabilities precedes that SETATTR.
+Task<> acquire_pages_if_truncating(EventLoop& loop, Client& client, InodeId inode_id, pid_t thread_id) {
+  const std::shared_ptr<PageLease> lease = client.get_page_lease(inode_id);
+  if (!lease->is_writable()) co_return;
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop, thread_id, client.get_router().get_request_timeout());
+  if (!call || call->is_io_uring_worker || (call->number != SYS_ftruncate && call->number != SYS_truncate))
+    co_return;
+  // The truncation pins the pages again, and reports any failure.
+  const Result<Attributes> attributes = co_await client.get_attributes(inode_id);
+  if (!attributes) co_return;
+  const PageRange pages = get_pages(std::min(call->arguments[1], attributes->size));
+  static_cast<void>(co_await lease->pin_pages(pages, PageLease::Purpose::kAccess));
+}
+
+}  // namespace
+
+Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
+                                                std::size_t max_size) {
+  if (name == kVolumeIdAttributeName) {
+    reply_value(request, std::to_string(client_.get_router().get_layout().get_volume_id()), max_size);
+    co_return {};
+  }
+  if (const InodeId inode_id = nodes_.get_inode_id(node_id);
+      name == XATTR_NAME_CAPS && files_.find_cache(inode_id)) {
+    request.enable_abandonment();
+    co_await acquire_pages_if_truncating(loop_, client_, inode_id, request.get_thread_id());
+  }
+  SHOAL_CO_TRY(posix::check_attribute_name(name));
+  request.enable_abandonment();
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  const bool is_access_acl = name == XATTR_NAME_POSIX_ACL_ACCESS;
+  const bool is_acl = is_access_acl || name == XATTR_NAME_POSIX_ACL_DEFAULT;
+  if (!is_acl && has_unmapped_group(nodes_.find_state(node_id)))
+    SHOAL_CO_TRY(map_missing_inode(co_await check_node_access(request.get_caller(), node_id, R_OK)));
+  Result<std::string> fetched =
+      co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
+  if (const NodeState* node = nodes_.find_state(node_id); is_access_acl && fetched && node != nullptr)
+    fetched = co_await remove_unmapped_entries(loop_, request, node->sent_permissions.gid, *fetched);
+  // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
+  if (is_acl) kernel_.invalidate_attributes(node_id);
+  // A permission check reads the ACL of a removed directory or FIFO.
+  if (fetched.code() == ErrorCode::kNotFound && nodes_.find_last_attributes(node_id))
+    co_return ErrorCode::kNoAttribute;
+  SHOAL_CO_ASSIGN(const std::string value, map_missing_inode(fetched));
+  reply_value(request, value, max_size);
+  co_return {};
+}
+
+Task<Status> FileSystem::list_extended_attributes(Request& request, NodeId node_id, std::size_t max_size) {
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const std::string names, map_missing_inode(co_await posix::list_extended_attributes(
+                                               client_, nodes_.get_inode_id(node_id))));
+  reply_value(request, names, max_size);
+  co_return {};
+}
+
+Task<Status> FileSystem::set_extended_attribute(Request& request, NodeId node_id, std::string name,
+                                                std::optional<std::string> value, int flags) {
+  SHOAL_CO_TRY(posix::check_attribute_name(name));
+  posix::ChangedInode inode = make_changed_inode(request, node_id, /*is_open_for_writing=*/false);
+  co_return map_missing_inode(co_await posix::set_extended_attribute(
+      client_, request.get_caller(), std::move(inode), std::move(name), std::move(value), flags));
+}
+
+}  // namespace shoal

@@ -1,0 +1,214 @@
+#include <fcntl.h>
+
+#include "client/file_status.h"
+#include "mount/file_system.h"
+#include "mount/procfs/system_call.h"
+
+namespace shoal {
+namespace {
+
+// The submitter of an asynchronous call may never go to sleep.
+constexpr Duration kCallDetectionTimeout = 20ms;
+// For a write that fails, or is not atomic, unless its call is identified.
+constexpr Duration kRequiredCallTimeout = 1s;
+
+// For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
+bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
+
+Task<Status> check_locks(const OpenInode& inode) {
+  co_return inode.locks ? co_await inode.locks->check_locks() : Status();
+}
+
+Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t offset, std::size_t length) {
+  SHOAL_CO_ASSIGN(Bytes content, co_await handle.inode->cache->read_content(*handle.file, offset, length));
+  SHOAL_CO_TRY(co_await check_locks(*handle.inode));
+  co_return content;
+}
+
+// The submitter of an asynchronous write may already be in another call, so the call must name the same file.
+Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_id, FileId file_id,
+                                                  Duration timeout) {
+  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, timeout);
+  const std::optional<int> descriptor = call ? call->find_written_descriptor() : std::nullopt;
+  if (!descriptor || get_descriptor_file_id(thread_id, *descriptor) != file_id) co_return std::nullopt;
+  co_return call;
+}
+
+}  // namespace
+
+Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::uint64_t handle_id) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  request.enable_abandonment();
+  SHOAL_CO_TRY(co_await check_locks(*handle->inode));
+  co_return co_await get_attributes(request, node_id);
+}
+
+void FileSystem::record_cached_pages(OpenInode& inode) {
+  if (inode.cache->allows_writable_mapping())
+    inode.mapping_registration = read_buffers_.register_mapped_file();
+}
+
+Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::uint64_t offset,
+                                   std::size_t length) {
+  request.enable_abandonment();
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  const auto tracked_request =
+      handle->inode->releases.track_request(is_direct_io(info) ? 0 : info.fh, &request);
+  CachedFile& cache = *handle->inode->cache;
+  if (!is_direct_io(info) && cache.allows_writable_mapping()) {
+    if (!co_await sync_barrier_.try_arm(client_.get_router().get_request_timeout()))
+      co_return make_error(ErrorCode::kIo, "syncfs could not wait for stores to inode {}",
+                           handle->inode->permissions.inode_id);
+    if (request.is_answered()) co_return {};
+  }
+  if (!is_direct_io(info)) {
+    const Status status = co_await cache.fill_pages(request, *handle->file, offset, length);
+    record_cached_pages(*handle->inode);
+    if (NodeState* node = nodes_.find_state(handle->node_id)) node->page_version = cache.get_page_version();
+    co_return map_missing_inode(status);
+  }
+  // Such a kernel does not write back modified pages before a direct read.
+  const PageRanges pages(get_pages(offset, length));
+  if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_accessed_pages(pages);
+  SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
+  if (request.is_answered()) co_return {};
+  const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
+  const DirectTransfer transfer{read.thread_id, read.inode_id, offset, content.size()};
+  SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer));
+  if (request.is_answered()) co_return {};
+  SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
+  request.send_reply(fuse_reply_buf, content.data(), content.size());
+  co_return {};
+}
+
+Task<Status> FileSystem::clear_privilege_bits(const Caller& caller, const OpenInode& inode) {
+  Attributes attributes = inode.permissions;
+  SHOAL_CO_TRY(co_await posix::clear_privilege_bits(client_, caller, attributes));
+  files_.update_permissions(attributes);
+  co_return {};
+}
+
+Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, OpenDescription& handle,
+                                                         KernelWrite write) {
+  CachedFile& cache = *handle.inode->cache;
+  const InodeId inode_id = handle.inode->permissions.inode_id;
+  AppendGatherer& gatherer = handle.inode->append_gatherer;
+  if (gatherer.skip_appended_part(write)) {
+    co_await cache.restore_size_for_appends();
+    co_return write.content.size();
+  }
+  const bool has_append_flag = write.is_append;
+  write.is_append |= cache.is_unknown_offset(write.offset);
+  write.is_ambiguous = write.arrival.may_append && !write.is_append;
+  if (!write.is_append && !write.is_in_page_cache) {
+    const DirectTransfer transfer{write.thread_id, inode_id, write.offset, write.content.size(),
+                                  /*is_write=*/true};
+    SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
+  }
+  if (!write.is_append && !write.is_ambiguous)
+    co_return co_await write_content(caller, handle, std::move(write));
+  const FileId file_id(kernel_.get_mount_point().device, inode_id);
+  // The kernel makes even an asynchronous append wait, because it extends the file.
+  const Duration timeout = write.is_append ? kRequiredCallTimeout : kCallDetectionTimeout;
+  const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id, timeout);
+  if (call) {
+    write.is_append = call->is_appending_write(has_append_flag);
+    write.is_ambiguous = false;
+  } else if (!write.arrival.may_append) {
+    co_return Error{ErrorCode::kUnsupported,
+                    "RWF_NOAPPEND needs a synchronous call that the mount may trace"};
+  }
+  const std::size_t length = write.content.size();
+  if (write.is_append || write.is_ambiguous) co_await gatherer.gather_content(kernel_, call, write);
+  SHOAL_CO_ASSIGN(const std::size_t written_length, co_await write_content(caller, handle, std::move(write)));
+  co_return std::min(written_length, length);
+}
+
+Task<Result<std::size_t>> FileSystem::write_content(const Caller& caller, OpenDescription& handle,
+                                                    KernelWrite write) {
+  SHOAL_CO_TRY(co_await check_locks(*handle.inode));
+  SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *handle.inode));
+  co_return co_await handle.inode->cache->write_content(*handle.file, std::move(write));
+}
+
+Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                                    Bytes content) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  const auto tracked_request = handle->inode->releases.track_request(handle_id);
+  read_buffers_.record_writeback();
+  const Status status =
+      map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content));
+  if (!status) {
+    files_.get_writeback_errors().record_error(handle->inode->permissions.inode_id, status);
+    // Without the barrier, only a failed WRITE makes syncfs fail.
+    if (sync_barrier_.is_unavailable())
+      co_return make_error(ErrorCode::kIo, "{}", status.error().to_string());
+    sync_barrier_.start_error_report();
+  }
+  request.send_reply(fuse_reply_write, content.size());
+  co_return {};
+}
+
+Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::uint64_t offset,
+                                    Bytes content) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  const std::size_t length = content.size();
+  CachedFile& cache = *handle->inode->cache;
+  const WriteArrival arrival = cache.record_write_request(offset, length);
+  const pid_t thread_id = request.get_thread_id();
+  const MonotonicTime call_start_time = handle->slow_writes.take_start_time(thread_id, offset, loop_.now());
+  KernelWrite write{.arrival = arrival,
+                    .thread_id = thread_id,
+                    .offset = offset,
+                    .content = std::move(content),
+                    .is_append = (info.flags & O_APPEND) != 0,
+                    .is_in_page_cache = !is_direct_io(info),
+                    .call_start_time = call_start_time};
+  if (write.is_in_page_cache) record_cached_pages(*handle->inode);
+  const bool may_append = write.is_append || arrival.may_append;
+  Task<Result<std::size_t>> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
+  Task<Result<std::size_t>> ordered =
+      may_append ? handle->inode->appends.run_append(std::move(unordered), length) : std::move(unordered);
+  const Result<std::size_t> written_length = map_missing_inode(co_await ordered);
+  if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
+  co_await cache.finish_write(arrival, thread_id, !is_direct_io(info), static_cast<bool>(written_length));
+  SHOAL_CO_TRY(written_length);
+  if (*written_length < length) cache.record_short_write(offset + *written_length);
+  handle->slow_writes.record_write(thread_id, arrival.end, call_start_time, loop_.now());
+  request.send_reply(fuse_reply_write, *written_length);
+  co_return {};
+}
+
+Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_id, int mode,
+                                        std::uint64_t offset, std::uint64_t length) {
+  SHOAL_CO_ASSIGN(const AllocationMode allocation_mode, parse_allocation_mode(mode));
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  // With FALLOC_FL_KEEP_SIZE, no write may reach a server, which would clear the bits itself.
+  SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(handle->node_id)));
+  files_.update_permissions(permissions);
+  SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
+  co_return map_missing_inode(co_await handle->inode->cache->allocate_range(
+      *handle->file, request.get_thread_id(), offset, length, allocation_mode));
+}
+
+Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, std::uint64_t offset,
+                                   SeekTarget target) {
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  SHOAL_CO_ASSIGN(const std::uint64_t position, map_missing_inode(co_await client_.seek_file(
+                                                    handle->inode->permissions.inode_id, offset, target)));
+  request.send_reply(fuse_reply_lseek, static_cast<off_t>(position));
+  co_return {};
+}
+
+Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+  if (handle_id == WritebackProbe::kHandleId) co_return {};
+  if (handle_id == kAllHandlesId) co_return files_.get_writeback_errors().take_mount_error();
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  const Status status = handle->inode->locks ? co_await handle->inode->locks->confirm_locks() : Status();
+  co_await handle->inode->cache->restore_size_for_appends();
+  SHOAL_CO_TRY(
+      files_.get_writeback_errors().take_error(handle->inode->permissions.inode_id, handle->error_cursor));
+  co_return status;
+}
+
+}  // namespace shoal

@@ -1,0 +1,214 @@
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "client/file_status.h"
+#include "mount/file_system.h"
+#include "mount/procfs/system_call.h"
+
+namespace shoal {
+namespace {
+
+bool reply_attributes(Request& request, const Attributes& attributes) {
+  const struct stat status = to_stat(attributes);
+  return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+}
+
+// After a failed asynchronous or O_DIRECT write, the kernel sends the request of an ftruncate to its own
+// size, and ignores the result. Call this as the request arrives.
+Task<bool> may_follow_failed_write(EventLoop& loop, const CachedFile& cache, pid_t thread_id,
+                                   std::uint64_t size) {
+  if (!cache.is_kernel_size(size)) co_return false;
+  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, 1s);
+  co_return !call || call->is_io_uring_worker || call->number != SYS_ftruncate || call->arguments[1] != size;
+}
+
+// Has the effect of a truncation only if the file has `size`. Otherwise it fails with kInterrupted.
+Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& caller, CachedFile& cache,
+                                               InodeId inode_id, std::uint64_t size) {
+  SHOAL_CO_ASSIGN(Attributes attributes, map_missing_inode(co_await client.get_attributes(inode_id)));
+  if (attributes.size == size && !cache.has_write_failed()) {
+    SHOAL_CO_TRY(map_missing_inode(co_await posix::clear_privilege_bits(client, caller, attributes)));
+    const AttributeChanges changes{.modification_time = kCurrentTime};
+    SHOAL_CO_ASSIGN(attributes, map_missing_inode(co_await client.set_attributes(inode_id, changes)));
+  }
+  if (attributes.size == size) co_return attributes;
+  cache.add_attributes(attributes);
+  co_return ErrorCode::kInterrupted;
+}
+
+Task<Result<Attributes>> prepare_attribute_reply(FileTable& files, pid_t thread_id, bool is_own,
+                                                 Attributes attributes) {
+  files.update_permissions(attributes);
+  SHOAL_CO_ASSIGN(attributes, co_await files.prepare_reply(thread_id, attributes));
+  if (const std::shared_ptr<CachedFile> file = files.find_cache(attributes.inode_id);
+      !is_own && file && file->is_raise_pending()) {
+    // The second call waits for that raise. If a later one is pending, the kernel discards the reply.
+    SHOAL_CO_ASSIGN(const Attributes newest, co_await files.prepare_reply(thread_id, attributes));
+    if (!file->is_raise_pending()) attributes = newest;
+  }
+  co_return attributes;
+}
+
+}  // namespace
+
+// For a handle that only lets a CachedFile control the kernel's size. It has no watch, so it costs no
+// request.
+Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
+  co_await sleep_for(loop_, 2 * TruncationTracker::kResumeTimeout);
+  co_await truncations_.wait_for_truncation(files_.get_handle(handle_id)->node_id, /*thread_id=*/0);
+  files_.remove_handle(handle_id);
+  operation_finished_.notify_all();
+}
+
+// Sent for stat and before a permission check, and the request does not tell which.
+// The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
+  const MonotonicTime arrival_time = loop_.now();
+  mover_.get_pending_moves().record_request(request.get_thread_id());
+  const bool is_own = is_own_request(request);
+  std::optional<Attributes> known =
+      is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
+  const std::shared_ptr<CachedFile> cache =
+      is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
+  const bool is_lowering = cache && cache->is_lowering_thread(request.get_thread_id());
+  if (cache && (cache->is_probing_thread(request.get_thread_id()) ||
+                sync_barrier_.is_syncing_thread(request.get_thread_id()))) {
+    const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
+    known = {.inode_id = nodes_.get_inode_id(node_id), .mode = mode, .uid = uid, .gid = gid};
+    kernel_.invalidate_attributes(node_id);  // The kernel then discards the reply.
+  }
+  if (known) {
+    reply_attributes(request, *known);
+    co_return {};
+  }
+  request.enable_abandonment();
+  co_await link_counts_.prepare_check(request.get_thread_id());
+  co_await mover_.wait_if_paused(request.get_thread_id(), node_id);
+  if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
+    co_await mover_.yield_to_move(request.get_thread_id(), node_id);
+  Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
+  if (!is_lowering) {
+    const bool was_truncated = co_await truncations_.wait_for_truncation(node_id, request.get_thread_id());
+    if (was_truncated) attributes = co_await fetch_attributes(request, node_id);
+  }
+  SHOAL_CO_TRY(attributes);
+  if (is_own) {
+    permissions_.record_refresh(node_id, *attributes);
+  } else if (!permissions_.record_permissions(node_id, *attributes)) {
+    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread_id(), arrival_time,
+                                                               get_installation_timeout(request, node_id));
+    if (!may_reply) co_return ErrorCode::kStaleHandle;
+  }
+  // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
+  std::optional<std::uint64_t> handle_id;  // It stays open until the reply, so its iteration is the last.
+  do {
+    if (!is_own && files_.record_closed_size(*attributes))
+      handle_id = files_.add_handle(node_id, *attributes, O_RDONLY);
+    attributes = co_await prepare_attribute_reply(files_, request.get_thread_id(), is_own, *attributes);
+  } while (attributes && !is_own &&
+           files_.record_closed_size(*attributes));  // The file was closed meanwhile.
+  if (handle_id) tasks_.spawn(close_after_truncation(*handle_id));
+  SHOAL_CO_ASSIGN(Attributes sent, std::move(attributes));
+  const std::uint32_t link_count = link_counts_.get_applicable_count(node_id, sent.link_count);
+  if (is_own) sent.link_count = link_count;
+  if (sent.link_count != link_count) kernel_.invalidate_attributes(node_id);
+  reply_attributes(request, sent);
+  co_return {};
+}
+
+posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeId node_id,
+                                                   bool is_open_for_writing) {
+  return {.inode_id = nodes_.get_inode_id(node_id),
+          .is_open_for_writing = is_open_for_writing,
+          .kernel_checked_uid = permissions_.find_checked_uid(node_id, request.get_thread())};
+}
+
+Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,
+                                                       AttributeChanges changes) {
+  if (is_empty(changes)) co_return map_missing_inode(co_await client_.get_attributes(inode.inode_id));
+  SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(co_await posix::change_attributes(
+                                                   client_, caller, std::move(inode), std::move(changes))));
+  files_.update_permissions(attributes);
+  co_return attributes;
+}
+
+Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
+                                        std::optional<std::uint64_t> handle_id) {
+  if (is_empty(changes)) {
+    // The kernel also sends an empty SETATTR before a write that clears setuid or setgid.
+    const std::optional<SystemCall> call =
+        co_await find_system_call(loop_, request.get_thread_id(), client_.get_router().get_request_timeout());
+    changes.is_chown = call && call->is_chown();
+  }
+  // The kernel applies the size in the reply to an empty SETATTR too.
+  if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))
+    co_return co_await get_attributes(request, node_id);
+  if (changes.size) truncations_.record_request(node_id, request.get_thread_id());
+  const Status status = co_await apply_attribute_changes(request, node_id, changes, handle_id.has_value());
+  if (changes.size) truncations_.record_reply(node_id);
+  co_return status;
+}
+
+Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_id, AttributeChanges changes,
+                                                 bool is_open_for_writing) {
+  posix::ChangedInode inode = make_changed_inode(request, node_id, is_open_for_writing);
+  const pid_t thread_id = request.get_thread_id();
+  const InodeId inode_id = nodes_.get_inode_id(node_id);
+  if (changes.size && !files_.find_cache(inode_id)) {
+    const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
+    const Attributes permissions{.inode_id = inode_id, .mode = mode, .uid = uid, .gid = gid};
+    tasks_.spawn(close_after_truncation(files_.add_handle(node_id, permissions, O_RDONLY)));
+  }
+  files_.confirm_truncation(inode_id);
+  const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
+  // A later writeback would replace the requested time.
+  if (cache && !changes.size && changes.modification_time.value_or(kCurrentTime) != kCurrentTime)
+    co_await cache->save_modified_pages();
+  bool keeps_size = false;
+  if (is_open_for_writing && changes.size && !request.is_repeated())
+    keeps_size = co_await may_follow_failed_write(loop_, *cache, thread_id, *changes.size);
+  Task<Result<Attributes>> change =
+      keeps_size
+          ? truncate_to_same_size(client_, request.get_caller(), *cache, inode_id, changes.size.value_or(0))
+          : change_attributes(request.get_caller(), std::move(inode),
+                              request.is_repeated() ? AttributeChanges() : changes);
+  Attributes attributes;
+  if (cache && changes.size && request.is_repeated()) {
+    // For the kernel, this reply is a truncation to the size that the file has by now.
+    SHOAL_CO_ASSIGN(const Attributes current, co_await change);
+    Task<Result<Attributes>> truncation = make_ready_task(Result<Attributes>(current));
+    SHOAL_CO_ASSIGN(attributes,
+                    co_await cache->truncate_file(thread_id, std::move(truncation), current.size));
+  } else if (cache && changes.size) {
+    SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size));
+  } else {
+    SHOAL_CO_ASSIGN(attributes, co_await change);
+    SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(thread_id, attributes));
+  }
+  files_.record_unconditional_reply(inode_id, thread_id);
+  if (reply_attributes(request, attributes)) {
+    permissions_.record_applied_permissions(node_id, attributes, thread_id);
+    if (cache) cache->record_sent_size();
+  } else if (cache) {
+    cache->record_unsent_size();
+  }
+  co_return {};
+}
+
+Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const std::string target,
+                  map_missing_inode(co_await client_.read_symlink(nodes_.get_inode_id(node_id))));
+  request.send_reply(fuse_reply_readlink, target.c_str());
+  co_return {};
+}
+
+Task<Status> FileSystem::get_usage(Request& request) {
+  request.enable_abandonment();
+  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await client_.get_usage());
+  const struct statvfs status = to_statvfs(usage);
+  request.send_reply(fuse_reply_statfs, &status);
+  co_return {};
+}
+
+}  // namespace shoal

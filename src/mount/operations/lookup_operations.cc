@@ -1,0 +1,139 @@
+#include "mount/file_system.h"
+#include "mount/kernel/node_paths.h"
+#include "mount/procfs/system_call.h"
+
+namespace shoal {
+namespace {
+
+// For a caller to go to sleep.
+constexpr Duration kSystemCallTimeout = 1s;
+
+}  // namespace
+
+Task<Result<Resolved>> FileSystem::resolve_name(const Caller& caller, const NodeLocation& location) {
+  SHOAL_CO_TRY(co_await check_node_access(caller, location.parent, X_OK));
+  SHOAL_CO_TRY(validate_name(location.name));
+  co_return co_await client_.resolve(to_location(location));
+}
+
+Status FileSystem::refuse_alias(NodeId node_id) {
+  anonymous_lookups_.record_alias_use(node_id);
+  return ErrorCode::kStaleHandle;
+}
+
+// The kernel looks up both names of a rename and reports success, without sending the rename, if they have
+// one node. That is wrong when another mount made the same rename between the two lookups. So the destination
+// then gets an alias, and the servers decide.
+Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
+  if (is_own_request(request)) co_return co_await look_up_for_own_thread(request, std::move(location));
+  request.enable_abandonment();
+  const CallingThread thread = request.get_thread();
+  link_counts_.begin_lookup(thread.thread_id);
+  const InodeId source_id = nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location));
+  const MonotonicTime fetch_time = loop_.now();
+  const NodeId revalidated_id = mover_.find_revalidated_node(location);
+  if (lookup_history_.must_restart_lookup(thread, revalidated_id == 0)) co_return ErrorCode::kStaleHandle;
+  Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
+  if (resolved.code() == ErrorCode::kCorruption) {
+    // The kernel removes only a name that it has found. No other call may take the lost inode for an empty
+    // one.
+    const std::optional<SystemCall> call =
+        co_await find_system_call(loop_, thread.thread_id, kSystemCallTimeout);
+    if (call && call->removes_name())
+      resolved = co_await client_.resolve_dangling_name(to_location(location));
+  }
+  const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
+  bool is_alias = resolved && source_id == inode_id;
+  if (resolved && thread.thread_id == 0) {
+    // A directory has one dentry, and a rename's locks keep that of its source from moving to `location`.
+    is_alias = nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != inode_id;
+    if (is_alias) is_alias = co_await anonymous_lookups_.needs_alias(location, resolved->attributes);
+  }
+  if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
+    // The kernel keeps the dentry only after EINTR or ENOMEM.
+    const bool may_invalidate = co_await mover_.may_invalidate_entry(revalidated_id);
+    if (!may_invalidate) co_return ErrorCode::kInterrupted;
+    if (nodes_.find_directory(location) == revalidated_id) nodes_.drop_entry(location);
+  }
+  if (!resolved) {
+    // Only a rename's destination may be missing.
+    if (source_id == 0 && thread.thread_id != 0) mover_.get_arbiter().finish_rename(thread.thread_id);
+    lookup_history_.record_lookup(thread, location, 0, loop_.now());
+    co_return resolved.error();
+  }
+
+  Attributes attributes = resolved->attributes;
+  // A lease on a directory's permissions can be older than the times that the kernel already has.
+  if (const std::optional<Attributes> last = nodes_.find_attributes(revalidated_id);
+      !resolved->is_complete && last && last->inode_id == inode_id &&
+      PermissionBits::extract(*last) == PermissionBits::extract(attributes)) {
+    attributes = *last;
+    attributes.is_wide |= resolved->attributes.is_wide;
+  }
+  NodeId node_id = 0;
+  if (is_alias) {
+    node_id = nodes_.add_alias(inode_id);
+  } else if (S_ISDIR(attributes.mode)) {
+    SHOAL_CO_ASSIGN(node_id,
+                    co_await mover_.add_directory(location, attributes, thread.thread_id, fetch_time));
+    if (node_id == 0) co_return co_await look_up_name(request, std::move(location));
+  } else {
+    node_id = nodes_.add_file(inode_id);
+    mover_.record_file_use();
+  }
+  // The rules for owners and sticky directories use the attributes of this reply, without a GETATTR.
+  if (!permissions_.record_permissions(node_id, attributes)) {
+    co_await permissions_.wait_for_installation(node_id, kLockedWaitTimeout);
+    permissions_.record_caller(node_id, thread.thread_id);
+  }
+  co_await link_counts_.prepare_lookup(node_id, thread.thread_id, attributes.link_count);
+  if (!request.is_answered() && !has_visible_mounts(thread.thread_id, thread.uid))
+    nodes_.record_invisible_caller(S_ISDIR(attributes.mode) ? node_id : location.parent);
+  files_.update_permissions(attributes);
+  create_conflicts_.record_found_name(thread.thread_id, location);
+  lookup_history_.record_lookup(thread, location, node_id, loop_.now());
+  // A reply that changes the size makes its caller remove pages, possibly after another thread's open.
+  if (files_.record_closed_size(attributes)) kernel_.invalidate_attributes(node_id);
+  const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
+  if (!sent) forget_node(node_id, 1);
+  SHOAL_CO_TRY(sent);
+  if (thread.thread_id == 0) anonymous_lookups_.record_reply(node_id, location);
+  if (link_counts_.get_applicable_count(node_id, sent->link_count) != sent->link_count)
+    kernel_.invalidate_attributes(node_id);
+  reply_entry(request, node_id, *sent);
+  co_return {};
+}
+
+// An own thread walks the kernel's present tree, whatever the servers have, and so invalidates no dentry.
+Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation location) {
+  if (AnonymousLookups::is_probe_name(location.name)) {
+    anonymous_lookups_.record_lock(location.parent);
+    co_return ErrorCode::kNotFound;
+  }
+  NodeId node_id = mover_.answer_own_lookup(location);
+  std::optional<Attributes> attributes = nodes_.find_attributes(node_id);
+  if (const std::optional<NodeId> file_id = parse_private_name(location.name); file_id && !attributes) {
+    node_id = *file_id;
+    const NodeState* node = nodes_.find_state(node_id);
+    if (node != nullptr && files_.find_cache(node->inode_id)) {
+      // The kernel will discard them.
+      const auto [mode, uid, gid] = node->sent_permissions;
+      attributes = {.inode_id = node->inode_id, .mode = mode, .uid = uid, .gid = gid};
+    } else {
+      SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(nodes_.get_inode_id(node_id)));
+    }
+  }
+  if (!attributes || nodes_.find_state(node_id) == nullptr) co_return ErrorCode::kNotFound;
+  nodes_.count_lookup(node_id);
+  permissions_.record_permissions(node_id, *attributes);
+  // A new size makes the kernel wait for pages, which it must not do under the directory's lock.
+  if (files_.find_cache(attributes->inode_id)) {
+    kernel_.invalidate_attributes(node_id);
+  } else {
+    SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(request.get_thread_id(), *attributes));
+  }
+  reply_entry(request, node_id, *attributes);
+  co_return {};
+}
+
+}  // namespace shoal

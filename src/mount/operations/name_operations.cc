@@ -1,0 +1,118 @@
+#include <cstdio>
+
+#include "mount/file_system.h"
+
+namespace shoal {
+
+Task<Result<posix::Name>> FileSystem::make_name(NodeLocation location) {
+  SHOAL_CO_ASSIGN(Attributes directory, co_await get_permissions(location.parent));
+  co_return posix::Name{.directory = std::move(directory), .name = std::move(location.name)};
+}
+
+Task<Result<posix::Name>> FileSystem::make_checked_name(const Request& request, NodeLocation location,
+                                                        std::optional<NodeId> found_node) {
+  CheckedInode checked_id;
+  if (found_node && (*found_node == 0 || (*found_node & kAliasBit) != 0 ||
+                     permissions_.find_checked_uid(*found_node, request.get_thread()))) {
+    checked_id = nodes_.get_inode_id(*found_node);
+  }
+  SHOAL_CO_ASSIGN(posix::Name name, co_await make_name(std::move(location)));
+  name.kernel_checked_id = checked_id;
+  co_return name;
+}
+
+Task<Status> FileSystem::create_node(Request& request, NodeLocation location, NewFile file) {
+  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
+  SHOAL_CO_ASSIGN(const Attributes attributes,
+                  co_await posix::create_inode(client_, request.get_caller(), name, std::move(file)));
+  reply_entry(request, add_new_node(location, attributes), attributes);
+  co_return {};
+}
+
+Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocation location) {
+  if ((node_id & kAliasBit) != 0) co_return refuse_alias(node_id);
+  Attributes source{.inode_id = nodes_.get_inode_id(node_id)};
+  if (options_.squashes_root) {
+    SHOAL_CO_ASSIGN(source, co_await get_permissions(node_id));
+  }
+  Attributes attributes;
+  if (request.is_repeated()) {
+    SHOAL_CO_ASSIGN(attributes, co_await client_.get_attributes(source.inode_id));
+  } else {
+    SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
+    SHOAL_CO_ASSIGN(attributes, co_await posix::create_link(client_, request.get_caller(), source, name));
+  }
+  files_.confirm_truncation(source.inode_id);
+  SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
+  files_.record_unconditional_reply(source.inode_id, request.get_thread_id());
+  nodes_.count_lookup(node_id);
+  permissions_.record_applied_permissions(node_id, sent, request.get_thread_id());
+  reply_entry(request, node_id, sent);
+  co_return {};
+}
+
+Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
+  const std::optional<NodeId> node_id =
+      lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
+  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
+  co_return co_await link_counts_.run_removal(node_id.value_or(0), request.get_thread_id(),
+                                              posix::remove_file(client_, request.get_caller(), name));
+}
+
+Task<Status> FileSystem::remove_directory(Request& request, NodeLocation location) {
+  const std::optional<NodeId> node_id =
+      lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
+  const NodeId removed_id = node_id.value_or(nodes_.find_directory(location).value_or(0));
+  SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
+  SHOAL_CO_TRY(co_await posix::remove_directory(client_, request.get_caller(), name));
+  nodes_.retire_directory(removed_id);
+  co_return {};
+}
+
+// After ENOENT the kernel drops both dentries from the tree, although their directories may still exist.
+Task<Status> FileSystem::fail_rename(pid_t thread_id, Error error, std::array<NodeId, 2> node_ids) {
+  if (error.code != ErrorCode::kNotFound) co_return error;
+  for (const NodeId node_id : node_ids) {
+    if (!nodes_.find_attributes(node_id)) continue;
+    const NodeLocation location = nodes_.get_location(node_id);
+    const bool may_invalidate = co_await mover_.may_invalidate_entry(node_id);
+    if (!may_invalidate) co_return ErrorCode::kStaleHandle;
+    if (nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
+  }
+  mover_.restore_entries(thread_id, {node_ids.begin(), node_ids.end()});
+  co_return error;
+}
+
+Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, NodeLocation destination,
+                                      unsigned flags) {
+  const CallingThread thread = request.get_thread();
+  lookup_history_.finish_rename(thread);
+  if (lookup_history_.must_restart_call(thread, /*is_rename=*/true)) co_return ErrorCode::kStaleHandle;
+  if ((flags & ~RENAME_NOREPLACE) != 0) co_return ErrorCode::kInvalidArgument;
+  const std::optional<NodeId> source_id = lookup_history_.take_found_node(thread, source, loop_.now());
+  const std::optional<NodeId> destination_id =
+      lookup_history_.take_found_node(thread, destination, loop_.now());
+  const NodeId moved_id = source_id.value_or(nodes_.find_directory(source).value_or(0));
+  const NodeId replaced_id = destination_id.value_or(nodes_.find_directory(destination).value_or(0));
+  SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
+  const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
+  const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);
+  if (!new_name) co_return co_await fail_rename(thread.thread_id, new_name.error(), node_ids);
+  const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
+  if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
+    const bool may_proceed =
+        co_await mover_.get_arbiter().begin_rename(thread.thread_id, nodes_.get_inode_id(moved_id));
+    if (!may_proceed) co_return ErrorCode::kStaleHandle;
+  }
+  const Status status = co_await link_counts_.run_removal(
+      replaced_id, thread.thread_id,
+      posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
+  mover_.get_arbiter().finish_rename(thread.thread_id);
+  mover_.pause_after_rename(thread.thread_id);
+  if (!status) co_return co_await fail_rename(thread.thread_id, status.error(), node_ids);
+  nodes_.retire_directory(replaced_id);
+  mover_.record_rename(moved_id, destination, thread.thread_id);
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,33 @@
+// syncfs on a kernel that sends no SYNCFS; see sync_barrier.h.
+#include "client/file_status.h"
+#include "mount/file_system.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxConcurrentSyncCount = 16;
+
+}  // namespace
+
+Task<Status> FileSystem::write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id) {
+  const std::optional<int> error_number = co_await sync_barrier_.sync_node(node_id);
+  if (!error_number || !sync_barrier_.is_armed())
+    co_await inode->cache->remove_pages(PageRanges(get_pages(0)));
+  if (error_number.value_or(0) == 0) co_return {};
+  const Status status = make_system_error(*error_number, "writing back a mapping");
+  files_.get_writeback_errors().record_error(inode->permissions.inode_id, status);
+  co_return status;
+}
+
+Task<Status> FileSystem::save_all_writes() {
+  // A later store to a mapping sends no request.
+  if (files_.allows_writable_mapping()) co_await sync_barrier_.try_arm(kArmTimeout);
+  std::vector<Task<Status>> writebacks;
+  for (const auto& [node_id, inode] : files_.list_nodes_with_writable_pages())
+    writebacks.push_back(write_back_mappings(inode, node_id));
+  // write_back or the kernel reports their errors to syncfs.
+  co_await await_all(loop_, std::move(writebacks), kMaxConcurrentSyncCount);
+  co_return {};
+}
+
+}  // namespace shoal

@@ -1,0 +1,145 @@
+#include "mount/page_cache/file_position_guard.h"
+
+#include <linux/io_uring.h>
+
+#include <algorithm>
+#include <bit>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "mount/procfs/caller_memory.h"
+#include "mount/procfs/registered_files.h"
+#include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+// Identifying a synchronous call only saves the search of the submission queues.
+constexpr Duration kCallDetectionTimeout = 200us;
+
+struct SubmissionQueue {
+  std::vector<io_uring_sqe> entries;  // A consumed entry stays until it is reused.
+  std::uint32_t consumed_count = 0;
+};
+
+// Blocks, because it needs the lock of the caller's address space. The key is the ring's inode number.
+std::map<ino_t, SubmissionQueue> read_submission_queues(pid_t thread_id) {
+  std::map<ino_t, SubmissionQueue> queues;
+  std::ifstream text(make_thread_file_path(thread_id, "maps"));
+  for (std::string line; std::getline(text, line);) {
+    if (!line.ends_with(kRingMappingName)) continue;
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+    std::uint64_t offset = 0;
+    ino_t ring_id = 0;
+    char separator = 0;
+    std::string flags;
+    std::string device;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset >> device >>
+        std::dec >> ring_id;
+    auto& [entries, consumed_count] = queues[ring_id];
+    // The kernel's struct io_rings starts with the head of the submission queue.
+    if (offset == IORING_OFF_SQ_RING)
+      read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(&consumed_count, 1)));
+    if (offset != IORING_OFF_SQES) continue;
+    entries.resize((end - begin) / sizeof(io_uring_sqe));
+    read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(entries)));
+  }
+  return queues;
+}
+
+// Assumes that the application fills the array cyclically, as liburing does.
+std::vector<io_uring_sqe> sort_newest_first(SubmissionQueue queue) {
+  auto& [entries, consumed_count] = queue;
+  // The array's length is a power of 2, and zeros pad it to a page.
+  while (!entries.empty() && entries.back().opcode == IORING_OP_NOP) entries.pop_back();
+  entries.resize(std::bit_ceil(entries.size()));
+  std::ranges::rotate(entries,
+                      entries.begin() + static_cast<std::ptrdiff_t>(consumed_count % entries.size()));
+  return {entries.rbegin(), entries.rend()};
+}
+
+bool has_offset(const io_uring_sqe& entry) { return entry.off != UINT64_MAX; }
+
+// Ignores the file of `entry`.
+bool may_cause_transfer(const DirectTransfer& transfer, const io_uring_sqe& entry) {
+  constexpr auto kReadOpcodes =
+      std::to_array<std::uint8_t>({IORING_OP_READ, IORING_OP_READV, IORING_OP_READ_FIXED});
+  constexpr auto kWriteOpcodes =
+      std::to_array<std::uint8_t>({IORING_OP_WRITE, IORING_OP_WRITEV, IORING_OP_WRITE_FIXED});
+  if (std::ranges::count(transfer.is_write ? kWriteOpcodes : kReadOpcodes, entry.opcode) == 0) return false;
+  // The `len` of a vectored call counts its buffers, so only its first request matches.
+  return !has_offset(entry) || (transfer.offset >= entry.off && transfer.offset - entry.off < entry.len);
+}
+
+// True if the newest entry of `queue` that may have caused `transfer` has the offset -1.
+bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, ino_t ring_id,
+                               const SubmissionQueue& queue) {
+  std::vector<io_uring_sqe> entries = sort_newest_first(queue);
+  std::erase_if(entries, [&](const io_uring_sqe& entry) { return !may_cause_transfer(transfer, entry); });
+  if (std::ranges::all_of(entries, has_offset)) return false;
+  const bool has_explicit_entry = std::ranges::any_of(entries, has_offset);
+  std::optional<RegisteredFiles> registered_files;
+  const auto source = std::ranges::find_if(entries, [&](const io_uring_sqe& entry) {
+    if ((entry.flags & IOSQE_FIXED_FILE) != 0) {
+      if (!registered_files) registered_files.emplace(transfer.thread_id, ring_id, file_id);
+      if (!registered_files->is_known() && has_explicit_entry) return has_offset(entry);
+      return registered_files->may_be_file(entry.fd);
+    }
+    return get_descriptor_file_id(transfer.thread_id, entry.fd) == file_id &&
+           (has_offset(entry) ||
+            find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset);
+  });
+  return source != entries.end() && !has_offset(*source);
+}
+
+bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
+  const std::optional<int> descriptor =
+      call.is_synchronous_read() ? static_cast<int>(call.arguments[0]) : call.find_written_descriptor();
+  return descriptor && get_descriptor_file_id(transfer.thread_id, *descriptor) == file_id;
+}
+
+Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer) {
+  if (read_system_call_text(transfer.thread_id).empty()) co_return false;
+  const FileId file_id(kernel.get_mount_point().device, transfer.inode_id);
+  const std::optional<SystemCall> call =
+      co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
+  if (call && is_synchronous_transfer(*call, transfer, file_id)) co_return false;
+  const std::function<int()> count_entries = [transfer, file_id] {
+    return static_cast<int>(
+        std::ranges::count_if(read_submission_queues(transfer.thread_id), [&](const auto& ring) {
+          return has_call_at_file_position(transfer, file_id, ring.first, ring.second);
+        }));
+  };
+  const int entry_count = co_await kernel.call_as_application(count_entries);
+  co_return entry_count != 0;
+}
+
+}  // namespace
+
+bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id) {
+  return kernel.advances_file_position() || !read_system_call_text(thread_id).empty();
+}
+
+Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& kernel,
+                                               DirectTransfer transfer) {
+  if (transfer.length == 0 || kernel.advances_file_position()) co_return {};
+  if (has_failed_ || (begin_ <= transfer.offset && transfer.offset < end_)) {
+    const bool is_repetition = co_await is_at_file_position(loop, kernel, transfer);
+    has_failed_ |= is_repetition;
+    // After EOPNOTSUPP, a library would repeat the call synchronously, at the same wrong position.
+    if (is_repetition) {
+      co_return make_error(ErrorCode::kIo,
+                           "an io_uring call with offset -1 would repeat offset {} of inode {}, because the "
+                           "kernel has not advanced the file position; use explicit offsets",
+                           transfer.offset, transfer.inode_id);
+    }
+  }
+  if (transfer.offset != end_) begin_ = transfer.offset;
+  end_ = transfer.offset + transfer.length;
+  co_return {};
+}
+
+}  // namespace shoal

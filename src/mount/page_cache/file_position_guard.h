@@ -1,0 +1,37 @@
+// Fails an io_uring call at the file position that would repeat the range of the previous call
+// (journal/bug-io-uring-file-position.md).
+//
+// Recent kernels do not advance the position after an asynchronous call on a direct handle. The request
+// equals one with an explicit offset, so the guard looks for the call's entry in the process's submission
+// queues.
+#pragma once
+
+#include "mount/kernel/kernel_caller.h"
+#include "protocol/placement.h"
+
+namespace shoal {
+
+struct DirectTransfer {
+  pid_t thread_id = 0;
+  InodeId inode_id = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  bool is_write = false;
+};
+
+// False if the kernel has that defect, and the mount may not trace the thread.
+bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id);
+
+// One handle needs a guard for its reads, and one for its writes.
+class FilePositionGuard {
+ public:
+  // Suspends only if `transfer` starts within the latest consecutive transfers. Fails with kIo.
+  Task<Status> check_transfer(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer);
+
+ private:
+  std::uint64_t begin_ = 0;
+  std::uint64_t end_ = 0;
+  bool has_failed_ = false;  // Every later transfer is then checked.
+};
+
+}  // namespace shoal

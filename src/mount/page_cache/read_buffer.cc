@@ -1,0 +1,182 @@
+#include "mount/page_cache/read_buffer.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+#include <vector>
+
+#include "base/runtime/file_descriptor.h"
+#include "mount/procfs/caller_memory.h"
+#include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+// The submitter of an asynchronous read may never go to sleep.
+constexpr Duration kCallDetectionTimeout = 50ms;
+constexpr Duration kSubmitterDetectionTimeout = 200us;
+constexpr int kMaxStoreCount = 8;
+// Bits of an entry of /proc/ID/pagemap.
+constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
+constexpr std::uint64_t kFileBacked = std::uint64_t{1} << 61;
+
+enum class StoreResult : std::uint8_t {
+  kFinished,      // Also if there is nothing to store.
+  kOtherRequest,  // The thread waits for another READ of this mount.
+  kFailed,
+};
+
+struct Segment {
+  std::uint64_t address = 0;
+  std::uint64_t length = 0;
+  std::uint64_t content_offset = 0;
+};
+
+// The kernel advances the file position after the last request of a call.
+std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall& call) {
+  const std::uint64_t offset = call.arguments[3];
+  if (call.number != SYS_read && call.number != SYS_readv && offset != UINT64_MAX) return offset;
+  return find_descriptor_position(thread_id, static_cast<int>(call.arguments[0]));
+}
+
+// The kernel splits a long call into several requests.
+std::vector<Segment> list_request_segments(const DirectRead& read, const SystemCall& call) {
+  std::vector<Segment> segments;
+  for (const CallerBuffer& buffer : list_caller_buffers(read.thread_id, call))
+    segments.push_back({buffer.address, buffer.length});
+  if (segments.empty()) return {};
+  const std::optional<std::uint64_t> call_offset = find_call_offset(read.thread_id, call);
+  if (!call_offset) return {};
+  for (std::uint64_t offset = *call_offset; Segment & segment : segments) {
+    const std::uint64_t end_offset = offset + segment.length;
+    const std::uint64_t begin = std::max(offset, read.offset);
+    const std::uint64_t end = std::min(end_offset, read.offset + read.content.size());
+    segment = {segment.address + (begin - offset), end - std::min(begin, end), begin - read.offset};
+    offset = end_offset;
+  }
+  std::erase_if(segments, [](const Segment& segment) { return segment.length == 0; });
+  return segments;
+}
+
+// Returns no entries on failure.
+std::vector<std::uint64_t> read_page_entries(pid_t thread_id, std::uint64_t address, std::uint64_t length) {
+  const auto page_size = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
+  std::vector<std::uint64_t> entries((address % page_size + length + page_size - 1) / page_size);
+  const std::size_t byte_count = entries.size() * sizeof(std::uint64_t);
+  const FileDescriptor file(
+      ::open(make_thread_file_path(thread_id, "pagemap").c_str(), O_RDONLY | O_CLOEXEC));
+  const auto offset = static_cast<off_t>(address / page_size * sizeof(std::uint64_t));
+  if (::pread(file.get(), entries.data(), byte_count, offset) != static_cast<ssize_t>(byte_count)) return {};
+  return entries;
+}
+
+// Much cheaper than list_shared_mappings.
+bool is_anonymous_memory(pid_t thread_id, const Segment& segment) {
+  const std::vector<std::uint64_t> entries = read_page_entries(thread_id, segment.address, segment.length);
+  return !entries.empty() && std::ranges::all_of(entries, [](std::uint64_t entry) {
+    return (entry & kPresentOrSwapped) != 0 && (entry & kFileBacked) == 0;
+  });
+}
+
+// Returns the writable ones of `device`.
+std::vector<Segment> list_shared_mappings(pid_t thread_id, dev_t device) {
+  std::vector<Segment> mappings;
+  std::ifstream text(make_thread_file_path(thread_id, "maps"));
+  for (std::string line; std::getline(text, line);) {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+    std::uint64_t offset = 0;
+    unsigned major_number = 0;
+    unsigned minor_number = 0;
+    char separator = 0;
+    std::string flags;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset >> major_number >>
+        separator >> minor_number;
+    if (flags.ends_with('s') && flags[1] == 'w' && makedev(major_number, minor_number) == device)
+      mappings.push_back({begin, end - begin});
+  }
+  return mappings;
+}
+
+// This write pins the pages too, so only a read proves that they were not removed meanwhile.
+bool store_and_verify(const FileDescriptor& memory, std::uint64_t address, std::string_view content) {
+  std::string stored(content.size(), '\0');
+  const auto offset = static_cast<off_t>(address);
+  return ::pwrite(memory.get(), content.data(), content.size(), offset) == std::ssize(content) &&
+         ::pread(memory.get(), stored.data(), stored.size(), offset) == std::ssize(content) &&
+         stored == content;
+}
+
+// Blocks, because it needs the lock of the caller's address space, and its page faults send requests.
+StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t device) {
+  const FileId source = get_descriptor_file_id(read.thread_id, static_cast<int>(call.arguments[0]));
+  if (source.first != device) return StoreResult::kFinished;
+  std::vector<Segment> segments = list_request_segments(read, call);
+  if (source.second != read.inode_id || segments.empty()) return StoreResult::kOtherRequest;
+  std::erase_if(segments,
+                [&](const Segment& segment) { return is_anonymous_memory(read.thread_id, segment); });
+  if (segments.empty()) return StoreResult::kFinished;
+  // The descriptor stays bound to one address space. The call is read again after it is open, so no store
+  // reaches a program that has taken over the thread id of a killed caller.
+  const FileDescriptor memory(
+      ::open(make_thread_file_path(read.thread_id, "mem").c_str(), O_RDWR | O_CLOEXEC));
+  if (parse_system_call(read_system_call_text(read.thread_id)) != call) return StoreResult::kFailed;
+  for (const Segment& mapping : list_shared_mappings(read.thread_id, device)) {
+    for (const Segment& segment : segments) {
+      const std::uint64_t begin = std::max(mapping.address, segment.address);
+      const std::uint64_t end = std::min(mapping.address + mapping.length, segment.address + segment.length);
+      if (begin >= end) continue;
+      const std::uint64_t content_offset = segment.content_offset + (begin - segment.address);
+      if (!store_and_verify(memory, begin, read.content.view().substr(content_offset, end - begin)))
+        return StoreResult::kFailed;
+    }
+  }
+  return StoreResult::kFinished;
+}
+
+}  // namespace
+
+Task<> ReadBufferWriter::wait_for_store(pid_t thread_id) {
+  while (storing_thread_ids_.contains(thread_id)) co_await finished_.wait();
+}
+
+Task<Status> ReadBufferWriter::store_if_mapped(DirectRead read) {
+  const pid_t thread_id = read.thread_id;
+  co_await wait_for_store(thread_id);
+  if (!has_mapped_files() || read.content.empty()) co_return {};
+  // An older kernel copies a page before the mount receives its writeback.
+  if (kernel_.waits_for_writeback() && threads_[thread_id].writeback_count == writeback_count_) co_return {};
+  for (int index = 0; index < kMaxStoreCount; ++index) {
+    const std::optional<SystemCall> call = co_await find_system_call(
+        loop_, thread_id,
+        threads_[thread_id].reads_asynchronously ? kSubmitterDetectionTimeout : kCallDetectionTimeout);
+    if (!call || !call->is_synchronous_read()) {
+      threads_[thread_id].reads_asynchronously = true;
+      if (call) threads_[thread_id].writeback_count = writeback_count_;
+      co_await wait_for_store(thread_id);
+      co_return {};
+    }
+    co_await wait_for_store(thread_id);
+    storing_thread_ids_.insert(thread_id);
+    const absl::Cleanup finish = [&] {
+      storing_thread_ids_.erase(thread_id);
+      finished_.notify_all();
+    };
+    const std::function<int()> store = [read, call = *call, device = kernel_.get_mount_point().device] {
+      return static_cast<int>(store_content(read, call, device));
+    };
+    const std::uint64_t writeback_count = writeback_count_;
+    const auto result = static_cast<StoreResult>(co_await kernel_.call_as_application(store));
+    if (result == StoreResult::kFinished) threads_[thread_id] = {.writeback_count = writeback_count};
+    if (result != StoreResult::kFailed) co_return {};
+  }
+  co_return ErrorCode::kBusy;
+}
+
+}  // namespace shoal

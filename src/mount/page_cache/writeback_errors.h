@@ -1,0 +1,51 @@
+// The failed writebacks of stores to shared mappings, until fsync and syncfs have reported them.
+//
+// The kernel is not told of them. It would give the error to the first call of any process on the file, and a
+// close that takes it sends no FLUSH. The rules are those of Linux's errseq_t: each handle reports a file's
+// error once, and a handle that is opened later reports it if no other has.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/common/result.h"
+#include "protocol/placement.h"
+
+namespace shoal {
+
+class WritebackErrors {
+ public:
+  // The sequence numbers of the last errors that a handle's calls need not report.
+  struct Cursor {
+    std::uint64_t sync_sequence = 0;
+    std::uint64_t close_sequence = 0;
+  };
+
+  void record_error(InodeId inode_id, const Status& status);
+  [[nodiscard]] Cursor get_initial_cursor(InodeId inode_id) const;
+  // For close, which consumes nothing, because another process may share the handle. It omits the errors from
+  // before the open.
+  [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
+  // For fsync.
+  Status take_error(InodeId inode_id, Cursor& cursor);
+  // For syncfs. Returns the latest error of any file since the previous call.
+  Status take_mount_error() { return std::exchange(mount_status_, {}); }
+  // Call it when the file's last handle is removed.
+  void remove_reported_error(InodeId inode_id);
+  // Returns an error that no fsync has reported.
+  [[nodiscard]] Status find_unreported_error() const;
+
+ private:
+  struct FileError {
+    Status status;
+    std::uint64_t sequence = 0;
+    bool is_reported = false;
+  };
+
+  [[nodiscard]] Status find_error_after(InodeId inode_id, std::uint64_t sequence) const;
+
+  absl::flat_hash_map<InodeId, FileError> errors_;
+  std::uint64_t last_sequence_ = 0;
+  Status mount_status_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,115 @@
+#include "mount/procfs/access_call.h"
+
+#include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "mount/procfs/caller_memory.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+int get_open_access(std::uint64_t flags) {
+  return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | ((flags & O_ACCMODE) != O_RDONLY ? W_OK : 0);
+}
+
+}  // namespace
+
+std::optional<AccessCall> parse_access_call(const SystemCall& call) {
+  const auto get_integer = [&](std::size_t index) { return static_cast<int>(call.arguments.at(index)); };
+#ifdef SYS_access
+  if (call.number == SYS_access) return AccessCall{AT_FDCWD, call.arguments[0], get_integer(1)};
+#endif
+  if (call.number != SYS_faccessat && call.number != SYS_faccessat2) return std::nullopt;
+  return AccessCall{get_integer(0), call.arguments[1], get_integer(2),
+                    call.number == SYS_faccessat2 ? get_integer(3) : 0};
+}
+
+std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
+  if (call.is_io_uring_worker) return std::nullopt;
+  const auto get_integer = [&](std::size_t index) { return static_cast<int>(call.arguments.at(index)); };
+  switch (call.number) {
+#ifdef SYS_stat
+    case SYS_stat:
+      return AccessCall{AT_FDCWD, call.arguments[0]};
+    case SYS_lstat:
+      return AccessCall{AT_FDCWD, call.arguments[0], 0, AT_SYMLINK_NOFOLLOW};
+#endif
+    case SYS_fstat:
+      return AccessCall{get_integer(0)};
+    case SYS_newfstatat:
+      return AccessCall{get_integer(0), call.arguments[1], 0, get_integer(3)};
+    case SYS_statx:
+      return AccessCall{get_integer(0), call.arguments[1], 0, get_integer(2)};
+    default:
+      return std::nullopt;
+  }
+}
+
+FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
+                           int flags) {
+  std::string start_name =
+      directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
+  open_how how{.flags = O_PATH | O_CLOEXEC};
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
+  if (path.is_absolute()) {
+    start_name = "root";
+    how.resolve = RESOLVE_IN_ROOT;
+  }
+  const FileDescriptor start(
+      ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
+  if (path.empty()) return get_file_id(start.get(), "");
+  FileDescriptor target(
+      static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
+  // RESOLVE_IN_ROOT refuses ".." during any rename on the host, so repeating it might never succeed. Without
+  // it, the result differs only for a caller with another root directory.
+  if (target.get() < 0 && errno == EAGAIN)
+    target = FileDescriptor(::openat(start.get(), path.relative_path().c_str(), static_cast<int>(how.flags)));
+  return get_file_id(target.get(), "");
+}
+
+FileId find_access_target(pid_t thread_id, const AccessCall& call) {
+  const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
+  if (!path) return {};
+  return resolve_caller_path(thread_id, call.directory_descriptor, *path, call.flags);
+}
+
+bool uses_io_uring(const SystemCall& call) {
+  return call.is_io_uring_worker || call.number == SYS_io_uring_enter;
+}
+
+int get_required_access(const SystemCall& call, std::uint32_t mode) {
+  const int max_access = get_max_unrequested_access(mode);
+  switch (call.number) {
+    case SYS_chdir:
+    case SYS_fchdir:
+    case SYS_chroot:
+      return S_ISDIR(mode) ? X_OK : 0;
+#ifdef SYS_open
+    case SYS_open:
+      return max_access & get_open_access(call.arguments[1]);
+    case SYS_creat:
+      return max_access & W_OK;
+#endif
+    case SYS_openat:
+      return max_access & get_open_access(call.arguments[2]);
+    case SYS_openat2:  // Another thread can have changed its flags, which are in memory.
+    case SYS_connect:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_sendmmsg:
+      return max_access;
+    default:
+      return 0;
+  }
+}
+
+int get_max_unrequested_access(std::uint32_t mode) {
+  if (S_ISSOCK(mode)) return W_OK;
+  return S_ISFIFO(mode) || S_ISCHR(mode) || S_ISBLK(mode) ? R_OK | W_OK : 0;
+}
+
+}  // namespace shoal

@@ -1,0 +1,34 @@
+// The system calls for which the kernel sends no request after the GETATTR of its permission check.
+#pragma once
+
+#include <optional>
+
+#include "mount/procfs/mount_point.h"
+#include "mount/procfs/system_call.h"
+
+namespace shoal {
+
+// The arguments of access, stat and their variants.
+struct AccessCall {
+  int directory_descriptor = 0;
+  std::uint64_t path_address = 0;
+  int access_mask = 0;
+  int flags = 0;
+};
+
+std::optional<AccessCall> parse_access_call(const SystemCall& call);
+// `path_address` is 0 for fstat.
+std::optional<AccessCall> parse_stat_call(const SystemCall& call);
+// These resolve a path as the caller does, and so block. They return zeros on failure.
+FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
+                           int flags);
+FileId find_access_target(pid_t thread_id, const AccessCall& call);
+
+// Such a call can perform any operation.
+bool uses_io_uring(const SystemCall& call);
+// Returns the permissions that `call` needs on every inode of the type in `mode` that it checks.
+int get_required_access(const SystemCall& call, std::uint32_t mode);
+// Returns all permissions that a call can use on such an inode without a further request.
+int get_max_unrequested_access(std::uint32_t mode);
+
+}  // namespace shoal

@@ -1,0 +1,41 @@
+// Finds this mount in the host's mount table. Its path can be moved, covered or unmounted, so its device
+// identifies it.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <iosfwd>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "base/runtime/file_descriptor.h"
+
+namespace shoal {
+
+struct MountPoint {
+  std::filesystem::path initial_path;
+  dev_t device = 0;
+};
+
+struct MountRecord {
+  int parent_id = 0;
+  dev_t device = 0;
+  std::string root;
+  std::string mount_point;
+  bool is_read_only = false;
+  std::string type;
+  std::string source;
+};
+
+using FileId = std::pair<dev_t, ino_t>;
+
+// Sends no request to the file's file system. Returns a device of 0 on failure.
+FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_path);
+// `text` is the content of /proc/ID/mountinfo. The keys are mount ids.
+std::map<int, MountRecord> parse_mount_records(std::istream& text);
+// Blocks. Opens the mount's root with O_PATH. Fails with ENODEV if no path leads to it.
+FileDescriptor open_mount_root(const MountPoint& mount_point);
+
+}  // namespace shoal

@@ -1,0 +1,42 @@
+#include "server/directories/attachment_fetcher.h"
+
+#include "routing/reachability.h"
+#include "server/directories/entry_restoration.h"
+
+namespace shoal {
+
+Task<Result<pb::Attachment>> AttachmentFetcher::fetch_attachment(InodeId directory_id) {
+  const Promise<Result<pb::Attachment>> promise(context_.loop);
+  const auto [position, is_first] = waiters_.try_emplace(directory_id);
+  position->second.push_back(promise);
+  if (is_first) tasks_.spawn(answer_waiters(directory_id));
+  Result<pb::Attachment> attachment = co_await promise.get_future();
+  // An error may be older than this call. The state machine refuses an attachment that is too old.
+  if (!attachment && !is_first) co_return co_await call_home(directory_id);
+  co_return attachment;
+}
+
+Task<> AttachmentFetcher::answer_waiters(InodeId directory_id) {
+  const Result<pb::Attachment> attachment = co_await call_home(directory_id);
+  const auto node = waiters_.extract(directory_id);
+  for (const auto& promise : node.mapped()) promise.set_value(attachment);
+}
+
+Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id) {
+  pb::Attachment attachment;
+  attachment.set_directory_id(directory_id);
+  attachment.set_requested_at(context_.state.get_clock());
+  pb::SetRequest request;
+  request.mutable_fetch_directory()->set_directory_id(directory_id);
+  const SetReply reply =
+      co_await call_while_reachable(context_.router, get_slot(directory_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
+    co_return ErrorCode::kInvalidArgument;
+  }
+  // Once this set is attached, lost entries cannot be told from removed ones.
+  if (reply.response.widened_at() != 0) SHOAL_CO_TRY(co_await restore_entries(context_, directory_id));
+  co_return attachment;
+}
+
+}  // namespace shoal

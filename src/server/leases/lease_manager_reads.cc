@@ -1,0 +1,304 @@
+// The part of LeaseManager that grants and revokes read leases.
+#include <algorithm>
+
+#include "base/common/safety_rule.h"
+#include "protocol/lease_names.h"
+#include "server/directories/move_announcer.h"
+#include "server/leases/lease_manager.h"
+#include "server/service/clock_error.h"
+#include "state/namespace/leases.h"
+#include "state/namespace/silences.h"
+
+namespace shoal {
+namespace {
+
+// Task directories and new files are removed soon, so their leases are short: a failover or a handoff
+// delays their removal by at most one term. The term doubles as a record stays in use.
+constexpr Duration kFirstTerm = 300ms;
+constexpr int kAgePerTerm = 25;
+// Every proxy renews at every owner, and a set that is down delays changes to its keys for a term. The term
+// therefore grows with the volume: up to 60 sets, a leader gets about one renewal a second.
+constexpr Duration kProxyTermPerSet = 1s;
+constexpr Duration kMinProxyTerm = 10s;
+constexpr Duration kMaxProxyTerm = 60s;
+constexpr Duration kMaxMarkWait = 100ms;
+// A failover or a move extends the wait for a silent proxy by up to this period.
+constexpr Duration kSilenceLogPeriod = 250ms;
+// Keeps a command below the size of a bulk command, which later ones can overtake.
+constexpr std::size_t kMaxSilenceBatchSize = 128;
+
+static_assert(std::max(kMaxDirectoryTerm, kProxyClientTerm) <= LeaseManager::kMaxReadLeaseTerm);
+
+SetId find_last_set_id(const VolumeLayout& layout) {
+  return layout.get_sets().empty() ? kNoSet : layout.get_sets().rbegin()->first;
+}
+
+pb::LeaseMark make_mark(const LeaseTarget& target, Duration term, SetId max_proxy_set_id = kNoSet) {
+  pb::LeaseMark mark;
+  mark.set_term_ms(term / 1ms);
+  mark.set_covers_permissions_only(target.covers_permissions_only);
+  mark.set_max_proxy_set_id(max_proxy_set_id);
+  return mark;
+}
+
+const pb::Attributes& get_attributes(const pb::SetResponse& response) {
+  return response.has_inode() ? response.inode().attributes() : response.outcome().attributes();
+}
+
+// A leader removes an unlinked inode and ends open writes without a recall, so their leases need a lifetime.
+bool is_settled(const pb::Attributes& attributes) {
+  return attributes.link_count() != 0 && !attributes.stripes().has_open_writes() &&
+         !attributes.stripes().append_pending() && !attributes.has_writable_pages();
+}
+
+}  // namespace
+
+std::optional<std::string> LeaseManager::grant_read_lease(const pb::SetRequest& request,
+                                                          ConnectionId connection_id,
+                                                          pb::SetResponse& response,
+                                                          bool has_deferred_times) {
+  const pb::Attributes& attributes = get_attributes(response);
+  const bool is_from_proxy = request.lease_request().proxy_set_id() != kNoSet;
+  if (is_from_proxy && attributes.inode_id() != 0)
+    record_proxy_use(attributes.inode_id(), attributes.has_directory());
+  const std::optional<LeaseTarget> target =
+      find_lease_target(context_, request, response, has_deferred_times);
+  if (!target) return std::nullopt;
+  const pb::LeaseMark* mark = context_.state.leases.find(target->key);
+  if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
+  const bool may_grant = mark != nullptr || (context_.state.leases.size() < kMaxMarkCount &&
+                                             !was_recently_recalled(target->key));
+  // Proxies also combine the reads of a directory that has just changed.
+  const bool should_share = sharing_.record_read(*target, request, context_.loop.now()) &&
+                            shared_mark_count_ < kMaxSharedMarkCount && (may_grant || target->is_directory);
+  const bool has_shared_mark = mark != nullptr && is_shared_mark(*mark);
+  response.set_is_shared((should_share || has_shared_mark) &&
+                         (request.has_lookup() || attributes.inode_id() == 0 || is_settled(attributes)));
+  if (!may_grant) return std::nullopt;
+  if (response.is_shared()) {
+    grant_to_proxy(*target, request, connection_id, response);
+    if (is_from_proxy && !response.has_lease() && get_holders(target->key).is_marking) return target->key;
+  } else if (!has_shared_mark && !drained_slots_.contains(request.slot()) &&
+             request.lease_interest() >=
+                 (target->is_directory ? pb::LEASE_INTEREST_DIRECTORY : pb::LEASE_INTEREST_READ)) {
+    grant_to_client(*target, request, connection_id, response);
+  }
+  return std::nullopt;
+}
+
+void LeaseManager::grant_to_client(const LeaseTarget& target, const pb::SetRequest& request,
+                                   ConnectionId connection_id, pb::SetResponse& response) {
+  Holders& holders = get_holders(target.key);
+  if (!holders.revocation.expired()) return;
+  holders.last_used = context_.loop.now();
+  const pb::LeaseMark* mark = context_.state.leases.find(target.key);
+  if (mark == nullptr) {
+    if (holders.is_marking) return context_.log.flush_deferred();
+    return tasks_.spawn(mark_record(target.key, make_mark(target, kFirstTerm)));
+  }
+  const Duration term = mark->term_ms() * 1ms;
+  add_grant(target, request, connection_id, term, target.max_lifetime.value_or(kTermsPerLifetime * term),
+            response);
+  if (term < target.max_term && context_.estimate_age(mark->marked_at()) >= 2 * term * kAgePerTerm &&
+      !holders.is_marking) {
+    tasks_.spawn(mark_record(target.key, make_mark(target, 2 * term)));
+  }
+}
+
+void LeaseManager::grant_to_proxy(const LeaseTarget& target, const pb::SetRequest& request,
+                                  ConnectionId connection_id, pb::SetResponse& response) {
+  Holders& holders = get_holders(target.key);
+  const SetId proxy_set_id = request.lease_request().proxy_set_id();
+  const SetId last_set_id = std::max(find_last_set_id(context_.layout), context_.state.get_set_id());
+  // The layout may lack the newest sets, but a successor must be able to call every set up to the mark's.
+  if (!holders.revocation.expired() || proxy_set_id > last_set_id + kSlotCount) return;
+  holders.last_used = context_.loop.now();
+  const Duration term = update_proxy_term();
+  const pb::LeaseMark* mark = context_.state.leases.find(target.key);
+  if (mark != nullptr && mark->silence_ms() != 0) return;
+  if (mark == nullptr || !is_shared_mark(*mark) || mark->term_ms() * 1ms < term ||
+      (mark->max_proxy_set_id() < proxy_set_id && is_enforced(SafetyRule::kLogProxySets))) {
+    if (holders.is_marking) return;
+    if (mark == nullptr || !is_shared_mark(*mark)) ++shared_mark_count_;
+    tasks_.spawn(mark_record(target.key, make_mark(target, term, std::max(last_set_id, proxy_set_id))));
+  } else if (proxy_set_id != kNoSet) {
+    add_grant(target, request, connection_id, term, target.max_lifetime, response);
+  }
+}
+
+void LeaseManager::add_grant(const LeaseTarget& target, const pb::SetRequest& request,
+                             ConnectionId connection_id, Duration term, std::optional<Duration> lifetime,
+                             pb::SetResponse& response) {
+  const LeaseKey key = to_lease_key(target.key);
+  pb::LeaseGrant& grant = *response.mutable_lease();
+  grantor_.renew_session(request, connection_id, term, grant);
+  grantor_.add_lease(request.session_id(), key, term, lifetime);
+  grant.set_key_name(key.name);
+  if (lifetime) grant.set_lifetime_ms(*lifetime / 1ms);
+  get_holders(target.key).has_quiet_grants |= !target.max_lifetime;
+}
+
+void LeaseManager::renew_proxy_session(const pb::SetRequest& request, ConnectionId connection_id,
+                                       pb::SetResponse& response) {
+  grantor_.renew_session(request, connection_id, update_proxy_term(), *response.mutable_lease());
+}
+
+// All leases of an epoch have one term, which their marks cover.
+Duration LeaseManager::update_proxy_term() {
+  const Duration term = std::clamp<Duration>(kProxyTermPerSet * std::ssize(context_.layout.get_sets()),
+                                             kMinProxyTerm, kMaxProxyTerm);
+  if (std::exchange(proxy_term_, term) != term) grantor_.end_proxy_epochs();
+  return term;
+}
+
+Task<> LeaseManager::mark_record(std::string key, pb::LeaseMark mark) {
+  get_holders(key).is_marking = true;
+  pb::SetCommand command;
+  std::shared_ptr<Revocation> revocation;
+  const pb::LeaseMark* existing = context_.state.leases.find(key);
+  if (existing != nullptr && is_shared_mark(mark) && !is_shared_mark(*existing)) {
+    revocation = co_await revoke_read_leases(key);
+    command.add_revoked_keys(key);
+  }
+  command.mutable_mark_record()->set_key(key);
+  *command.mutable_mark_record()->mutable_mark() = std::move(mark);
+  static_cast<void>(
+      co_await context_.propose_for_slot(*find_record_slot(key, std::nullopt), std::move(command), {},
+                                         revocation ? Urgency::kImmediate : Urgency::kDeferred));
+  get_holders(key).is_marking = false;
+  marking_finished_.notify_all();
+}
+
+Task<> LeaseManager::wait_for_mark(std::string key) {
+  context_.log.flush_deferred();
+  const MonotonicTime deadline = context_.loop.now() + kMaxMarkWait;
+  while (get_holders(key).is_marking && context_.loop.now() < deadline)
+    co_await marking_finished_.wait_for(deadline - context_.loop.now());
+}
+
+// A later revocation waits for a holder that misses this recall, which still relies on the permissions.
+void LeaseManager::invalidate_directory_times(InodeId directory_id) {
+  const std::string key = make_directory_attributes_key(directory_id);
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark == nullptr) return;
+  recall_inherited_leases(key, *mark);
+  if (std::exchange(get_holders(key).has_quiet_grants, false)) grantor_.start_recall(to_lease_key(key));
+}
+
+void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
+  for (const std::string& locks_key : expiry.keys()) {
+    const std::string key = make_inode_key(read_big_endian<InodeId>(locks_key, 1));
+    const pb::LeaseMark* mark = context_.state.leases.find(key);
+    if (mark == nullptr || is_write_mark(*mark)) continue;
+    recall_inherited_leases(key, *mark);
+    grantor_.start_recall(to_lease_key(key));
+  }
+}
+
+MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
+  if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
+  return std::min(takeover_time_, context_.loop.now() - mark.silence_ms() * 1ms) +
+         add_clock_error(mark.term_ms() * 1ms);
+}
+
+void LeaseManager::recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark) {
+  const MonotonicTime expiry_time = get_inherited_expiry(mark);
+  if (expiry_time <= context_.loop.now() || !is_shared_mark(mark)) return;
+  Holders& holders = get_holders(key);
+  // A later takeover brings no further leases under a mark with a silence.
+  if (mark.silence_ms() != 0 &&
+      std::exchange(holders.recalled_mark_timestamp, mark.marked_at()) == mark.marked_at())
+    return;
+  if (std::exchange(holders.recalled_takeover_clock, takeover_clock_) == takeover_clock_) return;
+  for (SetId set_id = 1; set_id <= mark.max_proxy_set_id(); ++set_id)
+    grantor_.start_inherited_recall(to_lease_key(key), set_id, expiry_time);
+}
+
+// The next owner of a slot counts on their expiry, so this set must not renew them.
+void LeaseManager::recall_moved_leases() {
+  leased_slots_ = context_.state.get_owned_slots();
+  if (!is_enforced(SafetyRule::kRecallMovedLeases)) return;
+  for (const auto& [key, holders] : holders_) {
+    if (!leased_slots_.contains(*find_record_slot(key, std::nullopt)))
+      grantor_.start_recall(to_lease_key(key));
+  }
+}
+
+Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases(std::string key) {
+  // The Holders stay in the map while the revocation exists.
+  Holders& holders = get_holders(key);
+  std::shared_ptr<Revocation> revocation = holders.revocation.lock();
+  if (!revocation) holders.revocation = revocation = std::make_shared<Revocation>();
+  const LeaseKey lease_key = to_lease_key(key);
+  grantor_.start_recall(lease_key);
+  // The slot can leave and return meanwhile, with other leases.
+  while (const pb::LeaseMark* mark = context_.state.leases.find(key)) {
+    if (is_write_mark(*mark)) break;
+    recall_inherited_leases(key, *mark);
+    if (is_shared_mark(*mark) && (lease_key.name.empty() || lease_key.name == kDirectoryAttributesName))
+      record_proxy_use(lease_key.inode_id, mark->covers_permissions_only() || !lease_key.name.empty());
+    const MonotonicTime now = context_.loop.now();
+    const Duration delay = is_shared_mark(*mark) ? 0s : get_inherited_expiry(*mark) - now;
+    if (delay <= 0s && !grantor_.has_pending_recall(lease_key)) break;
+    recall_times_[key] = now;
+    if (is_shared_mark(*mark)) {
+      revoking_shared_keys_.insert(key);
+      if (silence_task_.empty()) silence_task_.spawn(log_proxy_silences());
+    }
+    co_await (delay > 0s ? sleep_for(context_.loop, delay) : grantor_.wait_for_recalls(lease_key));
+    recall_times_[key] = context_.loop.now();
+  }
+  co_return revocation;
+}
+
+std::shared_ptr<LeaseManager::Revocation> LeaseManager::add_proxy_silence(const std::string& key,
+                                                                          pb::SetCommand& command) {
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark == nullptr || !is_shared_mark(*mark) || get_holders(key).revocation.expired()) return nullptr;
+  // The slot may have left and returned, with other leases.
+  recall_inherited_leases(key, *mark);
+  const Duration remaining_time = grantor_.get_remaining_recall_time(to_lease_key(key));
+  if (remaining_time == 0s) return nullptr;
+  add_silence(command, key, mark->marked_at(),
+              std::max<Duration>(add_clock_error(mark->term_ms() * 1ms) - remaining_time, 0s));
+  return get_holders(key).revocation.lock();
+}
+
+Task<> LeaseManager::log_proxy_silences() {
+  while (!revoking_shared_keys_.empty()) {
+    co_await sleep_for(context_.loop, kSilenceLogPeriod);
+    for (std::set<std::string> keys = std::exchange(revoking_shared_keys_, {}); !keys.empty();) {
+      pb::SetCommand command;
+      // They prevent grants until the marks do, even if their requests are cancelled.
+      RevocationList revocations;
+      while (!keys.empty() && revocations.size() < kMaxSilenceBatchSize) {
+        auto key = keys.extract(keys.begin());
+        if (std::shared_ptr<Revocation> revocation = add_proxy_silence(key.value(), command)) {
+          revocations.push_back(std::move(revocation));
+          revoking_shared_keys_.insert(std::move(key));
+        }
+      }
+      if (!revocations.empty())
+        static_cast<void>(co_await context_.start_proposal(command, {}, Urgency::kImmediate));
+    }
+  }
+}
+
+void LeaseManager::record_proxy_use(InodeId inode_id, bool is_directory) {
+  if (is_directory) {
+    proxy_use_times_[inode_id] = context_.loop.now();
+  } else if (is_enforced(SafetyRule::kCountProxiedOpeners)) {
+    file_uses_.record_unknown_use(inode_id);
+  }
+}
+
+bool LeaseManager::may_have_proxied_watchers(InodeId directory_id) {
+  for (const std::string& key : {make_inode_key(directory_id), make_directory_attributes_key(directory_id)}) {
+    if (const pb::LeaseMark* mark = context_.state.leases.find(key); mark != nullptr && is_shared_mark(*mark))
+      return true;
+  }
+  const MonotonicTime* use_time = proxy_use_times_.find(directory_id);
+  return use_time != nullptr && context_.loop.now() - *use_time < MoveAnnouncer::kWatchDuration;
+}
+
+}  // namespace shoal

@@ -1,0 +1,245 @@
+#include "server/leases/lease_proxy.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "base/common/safety_rule.h"
+#include "protocol/lease_names.h"
+#include "protocol/proxy_lease_rules.h"
+#include "server/service/clock_error.h"
+
+namespace shoal {
+namespace {
+
+// A renewal starts this long before the expiry. That leaves time for a failover of the owner before the
+// remaining time is too short for a client's term.
+constexpr Duration kRenewalMargin = 4s;
+constexpr int kMaxPrefetchedReadCount = 96;
+
+}  // namespace
+
+LeaseProxy::LeaseProxy(LeaderContext& context, Transport& transport)
+    : context_(context),
+      holder_(context.loop.generate_random(), kMaxCacheSize),
+      grantor_(context, transport, /*is_proxy=*/true),
+      move_announcer_(transport),
+      has_logged_clients_(context.state.get_counters().may_have_proxy_clients()) {
+  if (has_logged_clients_ && is_enforced(SafetyRule::kWaitOutPreviousProxy))
+    inherited_expiry_time_ = context.loop.now() + add_clock_error(kProxyClientTerm);
+}
+
+Task<Status> LeaseProxy::confirm_leadership() {
+  if (context_.log.has_leader_lease() || !is_enforced(SafetyRule::kConfirmProxyLeadership)) co_return {};
+  co_return co_await context_.log.confirm_leadership();
+}
+
+Task<Status> LeaseProxy::log_client_state(bool may_have_clients) {
+  const std::uint64_t change_count = state_change_count_;
+  pb::SetCommand command;
+  command.set_record_proxy_clients(may_have_clients);
+  SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
+  if (may_have_clients && change_count == state_change_count_) has_logged_clients_ = true;
+  co_return {};
+}
+
+Task<Status> LeaseProxy::serve_read(const pb::SetRequest& request, ConnectionId connection_id,
+                                    SetReply& reply) {
+  SHOAL_CO_ASSIGN(const LeasedRead read, decode_leased_read(request.proxy_read()));
+  // The reply to an earlier fetch may precede a change that the sender has seen, unless a lease covers it.
+  const std::uint64_t earlier_fetch_count = is_enforced(SafetyRule::kRefetchForLateReader) ? fetch_count_ : 0;
+  if (!has_logged_clients_ && !is_draining_) SHOAL_CO_TRY(co_await log_client_state(true));
+  SHOAL_CO_TRY(co_await confirm_leadership());
+  for (std::shared_ptr<Fetch> fetch;;) {
+    if (!has_logged_clients_ || context_.state.get_owned_slots().empty()) co_return ErrorCode::kWouldBlock;
+    if (const std::shared_ptr<ReadLease> lease = find_grantable_lease(read)) {
+      grant_lease(*lease, request, connection_id, reply);
+      break;
+    }
+    if (fetch && fetch->reply.get_code() == ErrorCode::kTimeout) co_return ErrorCode::kWouldBlock;
+    if (fetch && fetch->index > earlier_fetch_count) {
+      reply = fetch->reply;
+      break;
+    }
+    fetch = join_fetch(read);
+    co_await fetch->finished.wait();
+  }
+  reply.response.set_is_proxied(true);
+  if (request.watches_moves() && read.name.empty() && reply.response.outcome().attributes().has_directory())
+    move_announcer_.add_watch(read.inode_id, request.session_id(), connection_id);
+  co_return {};
+}
+
+std::shared_ptr<ReadLease> LeaseProxy::find_grantable_lease(const LeasedRead& read) {
+  end_expiring_sessions();
+  std::shared_ptr<ReadLease> lease = holder_.find_lease(read);
+  // A client would ask again almost at once.
+  if (lease && lease->lifetime && context_.loop.now() >= lease->reply.send_time + *lease->lifetime / 2)
+    return nullptr;
+  return lease;
+}
+
+void LeaseProxy::grant_lease(const ReadLease& lease, const pb::SetRequest& request,
+                             ConnectionId connection_id, SetReply& reply) {
+  reply = lease.reply;
+  reply.response.set_is_shared(true);
+  pb::LeaseGrant& grant = *reply.response.mutable_lease();
+  grantor_.renew_session(request, connection_id, kProxyClientTerm, grant);
+  grant.set_key_name(lease.key.name);
+  std::optional<Duration> lifetime;
+  if (lease.lifetime) {
+    lifetime = subtract_clock_error(lease.reply.send_time + *lease.lifetime - context_.loop.now());
+    grant.set_lifetime_ms(std::max<Duration>(*lifetime, 0s) / 1ms);
+  }
+  const bool is_renewal = grantor_.has_lease(request.session_id(), lease.key);
+  grantor_.add_lease(request.session_id(), lease.key, get_proxied_lease_term(lease.key, kProxyClientTerm),
+                     lifetime);
+  const pb::Outcome& outcome = reply.response.outcome();
+  if (!is_renewal && (outcome.has_entry() || outcome.attributes().has_directory())) {
+    prefetch_subtree(outcome.has_entry() ? outcome.entry().inode_id() : lease.key.inode_id,
+                     request.session_id(), reply.response);
+  }
+}
+
+void LeaseProxy::prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb::SetResponse& response) {
+  pb::LeaseGrant& grant = *response.mutable_lease();
+  for (std::deque<InodeId> inode_ids{inode_id}; !inode_ids.empty(); inode_ids.pop_front()) {
+    for (const std::shared_ptr<ReadLease>& lease :
+         holder_.list_leases(inode_ids.front(), kMaxPrefetchedEntryCount)) {
+      if (grant.prefetched_reads_size() == kMaxPrefetchedReadCount) return;
+      const pb::SetRequest::OperationCase operation = lease->read.operation;
+      // Each create recalls a directory's times, so only the clients that ask for them get them.
+      const bool is_path_read = operation == pb::SetRequest::kLookup ||
+                                operation == pb::SetRequest::kGetPermissions ||
+                                (operation == pb::SetRequest::kGetAttributes && lease->key.name.empty());
+      if (!is_path_read || lease->lifetime || grantor_.has_lease(session_id, lease->key)) continue;
+      grantor_.add_lease(session_id, lease->key, get_proxied_lease_term(lease->key, kProxyClientTerm),
+                         std::nullopt);
+      pb::PrefetchedRead& prefetched = *grant.add_prefetched_reads();
+      *prefetched.mutable_read() = encode_leased_read(lease->read);
+      prefetched.set_key_name(lease->key.name);
+      *prefetched.mutable_outcome() = lease->reply.response.outcome();
+      response.set_clock(std::max(response.clock(), lease->reply.response.clock()));
+      if (prefetched.outcome().has_entry()) inode_ids.push_back(prefetched.outcome().entry().inode_id());
+    }
+  }
+}
+
+std::shared_ptr<LeaseProxy::Fetch> LeaseProxy::join_fetch(const LeasedRead& read) {
+  if (const auto position = fetches_.find(read); position != fetches_.end()) return position->second;
+  auto fetch = std::make_shared<Fetch>(Fetch{.index = ++fetch_count_, .finished = Notifier(context_.loop)});
+  fetches_.emplace(read, fetch);
+  tasks_.spawn(run_fetch(read, fetch));
+  return fetch;
+}
+
+Task<> LeaseProxy::run_fetch(LeasedRead read, std::shared_ptr<Fetch> fetch) {
+  const pb::SetRequest request = make_owner_request(read);
+  fetch->reply = co_await call_owner(context_.router.find_owner(request.slot()), request, &read);
+  fetch->reply.response.clear_lease();
+  fetch->reply.response.clear_layout_delta();
+  if (read.operation == pb::SetRequest::kLookup) fetch->reply.payloads.clear();
+  fetches_.erase(read);
+  fetch->finished.notify_all();
+}
+
+Task<SetReply> LeaseProxy::call_owner(SetId set_id, pb::SetRequest request, const LeasedRead* read) {
+  holder_.prepare_request({.set_id = set_id}, request);
+  request.mutable_lease_request()->set_proxy_set_id(context_.state.get_set_id());
+  const std::uint64_t recall_count = holder_.get_recall_count();
+  SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
+  if (!reply.response.has_lease()) co_return reply;
+  const LeaseHolder::Update update = holder_.apply_reply(read, reply, recall_count);
+  if (is_enforced(SafetyRule::kRecallEndedProxyLeases)) recall_from_clients(update.ended_leases);
+  const pb::LeaseGrant& grant = reply.response.lease();
+  min_expiry_time_ = std::min(min_expiry_time_, reply.send_time + grant.term_ms() * 1ms);
+  if (renewed_set_ids_.insert(grant.grantor().set_id()).second)
+    tasks_.spawn(renew_session(grant.grantor().set_id()));
+  co_return reply;
+}
+
+Task<> LeaseProxy::renew_session(SetId set_id) {
+  Backoff backoff(context_.loop, 100ms, 1s);
+  while (true) {
+    end_expiring_sessions();
+    const auto position = holder_.get_sessions().find({.set_id = set_id});
+    if (position == holder_.get_sessions().end() || position->second.leases.empty()) break;
+    const LeaseSession& session = position->second;
+    const Duration delay = session.renewed_at + session.term - kRenewalMargin - context_.loop.now();
+    if (delay > 0s) {
+      co_await sleep_for(context_.loop, delay);
+      continue;
+    }
+    pb::SetRequest request;
+    request.mutable_renew_read_leases();
+    const SetReply reply = co_await call_owner(set_id, std::move(request), nullptr);
+    if (!reply.response.has_lease()) co_await backoff.wait();
+  }
+  renewed_set_ids_.erase(set_id);
+}
+
+void LeaseProxy::end_expiring_sessions() {
+  const MonotonicTime client_expiry_time = context_.loop.now() + add_clock_error(kProxyClientTerm);
+  if (client_expiry_time < min_expiry_time_ || !is_enforced(SafetyRule::kEndLeasesOfSilentOwner)) return;
+  std::vector<GrantorId> expiring_grantors;
+  min_expiry_time_ = MonotonicTime::max();
+  for (const auto& [grantor, session] : holder_.get_sessions()) {
+    const MonotonicTime expiry_time = session.renewed_at + session.term;
+    if (expiry_time <= client_expiry_time) {
+      expiring_grantors.push_back(grantor);
+    } else {
+      min_expiry_time_ = std::min(min_expiry_time_, expiry_time);
+    }
+  }
+  for (const GrantorId& grantor : expiring_grantors) recall_from_clients(holder_.end_session(grantor));
+}
+
+void LeaseProxy::recall_from_clients(const LeaseList& ended_leases) {
+  for (const std::shared_ptr<ReadLease>& lease : ended_leases) {
+    if (lease->reply.response.outcome().attributes().has_directory()) add_move_watches(lease->key);
+    grantor_.start_recall(lease->key);
+  }
+}
+
+Task<Status> LeaseProxy::serve_recall(LeaseKey key) {
+  recall_from_clients(holder_.apply_recall(key));
+  SHOAL_CO_TRY(co_await confirm_leadership());
+  if (is_enforced(SafetyRule::kWaitForProxyClients)) co_await grantor_.wait_for_recalls(key);
+  const MonotonicTime expiry_time =
+      inherited_expiry_time_ -
+      add_clock_error(kProxyClientTerm - get_proxied_lease_term(key, kProxyClientTerm));
+  if (const Duration delay = expiry_time - context_.loop.now(); delay > 0s)
+    co_await sleep_for(context_.loop, delay);
+  co_return {};
+}
+
+// A holder reads the directory without a request, so each one that was active lately counts as a reader.
+void LeaseProxy::add_move_watches(const LeaseKey& key) {
+  for (const auto& [session_id, session] : grantor_.list_holders(key)) {
+    if (session->watches_moves && context_.loop.now() - session->renewed_at < MoveAnnouncer::kWatchDuration)
+      move_announcer_.add_watch(key.inode_id, session_id, session->connection_id, session->renewed_at);
+  }
+}
+
+Task<> LeaseProxy::relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id) {
+  add_move_watches({.inode_id = move.directory_id()});
+  add_move_watches({move.directory_id(), std::string(kDirectoryAttributesName)});
+  if (const SlotSet& slots = context_.state.get_owned_slots(); !slots.empty())
+    co_await move_announcer_.announce_move(move, sender_id, slots.get_intervals().front().begin);
+}
+
+Task<> LeaseProxy::drain() {
+  is_draining_ = true;
+  const std::uint64_t change_count = ++state_change_count_;
+  if (!std::exchange(has_logged_clients_, false)) co_return;
+  grantor_.start_recall_of_all_leases();
+  if (is_enforced(SafetyRule::kDrainProxyClients)) co_await grantor_.wait_for_recalls({});
+  if (change_count == state_change_count_ && context_.loop.now() >= inherited_expiry_time_)
+    static_cast<void>(co_await log_client_state(false));
+}
+
+void LeaseProxy::resume_grants() {
+  is_draining_ = false;
+  ++state_change_count_;
+}
+
+}  // namespace shoal

@@ -1,0 +1,84 @@
+// The leader's work as a proxy: it holds long leases on shared keys from their owners, and grants short ones
+// on them to its share of the clients. An owner's load therefore grows with the number of sets.
+//
+// Invariant: a client's lease never outlasts the set's lease on the same key.
+// - Before a renewal, the proxy recalls every key whose lease would not outlast that renewal.
+// - It acknowledges a recall only after its clients have, or their leases have expired.
+// - A new leader does not know the clients, so it acknowledges nothing until their leases have expired,
+// unless
+//   the log says that there are none.
+#pragma once
+
+#include "routing/lease_holder.h"
+#include "server/directories/move_announcer.h"
+#include "server/leases/lease_grantor.h"
+
+namespace shoal {
+
+class LeaseProxy {
+ public:
+  static constexpr std::size_t kMaxCacheSize = 64 * kMiB;
+  static constexpr std::size_t kMaxPrefetchedEntryCount = 8;  // Of one directory.
+
+  LeaseProxy(LeaderContext& context, Transport& transport);
+
+  // Answers a valid proxy_read with the owner's reply. After an error, the client asks the owner.
+  Task<Status> serve_read(const pb::SetRequest& request, ConnectionId connection_id, SetReply& reply);
+  // Succeeds once no client of this set can answer under a lease on `key`.
+  Task<Status> serve_recall(LeaseKey key);
+  void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
+    grantor_.acknowledge_recall(session_id, recall);
+  }
+  // As MoveAnnouncer::announce_move, for the clients that read the directory through this proxy.
+  Task<> relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id);
+  void acknowledge_move(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement) {
+    move_announcer_.acknowledge_move(session_id, acknowledgement);
+  }
+  void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
+    grantor_.count_valid_leases(counts);
+  }
+
+  // Serves no read until resume_grants, recalls all leases and logs that, so that the next leader need not
+  // wait.
+  Task<> drain();
+  void resume_grants();
+
+ private:
+  struct Fetch {
+    std::uint64_t index = 0;
+    Notifier finished;
+    SetReply reply;
+  };
+
+  Task<Status> confirm_leadership();
+  Task<Status> log_client_state(bool may_have_clients);
+  std::shared_ptr<ReadLease> find_grantable_lease(const LeasedRead& read);
+  void grant_lease(const ReadLease& lease, const pb::SetRequest& request, ConnectionId connection_id,
+                   SetReply& reply);
+  // Adds leases on the inode, and on what is below it as far as each directory has few leased entries.
+  void prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb::SetResponse& response);
+  std::shared_ptr<Fetch> join_fetch(const LeasedRead& read);
+  Task<> run_fetch(LeasedRead read, std::shared_ptr<Fetch> fetch);
+  // Sends `request` to the owner of its slot, or else to `set_id`. `read` is null for a renewal.
+  Task<SetReply> call_owner(SetId set_id, pb::SetRequest request, const LeasedRead* read);
+  Task<> renew_session(SetId set_id);
+  void end_expiring_sessions();
+  void recall_from_clients(const LeaseList& ended_leases);
+  void add_move_watches(const LeaseKey& key);
+
+  LeaderContext& context_;
+  LeaseHolder holder_;
+  LeaseGrantor grantor_;
+  MoveAnnouncer move_announcer_;
+  bool has_logged_clients_;
+  bool is_draining_ = false;
+  std::uint64_t state_change_count_ = 0;                  // Of is_draining_.
+  MonotonicTime inherited_expiry_time_;                   // Of the leases that earlier leaders granted.
+  MonotonicTime min_expiry_time_ = MonotonicTime::max();  // No session with an owner expires earlier.
+  std::uint64_t fetch_count_ = 0;
+  std::map<LeasedRead, std::shared_ptr<Fetch>> fetches_;
+  std::set<SetId> renewed_set_ids_;  // Each has a task that runs renew_session.
+  TaskScope tasks_;
+};
+
+}  // namespace shoal

@@ -1,0 +1,31 @@
+// Decides which mark covers the reply to a read. Proxies serve every read that has a target.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "protocol/lease_key.h"
+#include "server/service/leader_context.h"
+
+namespace shoal {
+
+// Of the leases that an owner grants to clients.
+constexpr Duration kMaxFileTerm = 600ms;
+constexpr Duration kMaxDirectoryTerm = 2400ms;
+
+struct LeaseTarget {
+  std::string key;  // Of the mark.
+  Duration max_term = kMaxFileTerm;
+  bool covers_permissions_only = false;
+  bool is_directory = false;  // Otherwise a lease needs more uses.
+  // No renewal extends the lease beyond this, at a proxy or its clients either.
+  std::optional<Duration> max_lifetime;
+};
+
+// `has_deferred_times` is the result of DirectoryTimePoller::has_deferring_sets for the returned attributes.
+std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
+                                             const pb::SetResponse& response, bool has_deferred_times);
+
+LeaseKey to_lease_key(const std::string& mark_key);
+
+}  // namespace shoal

@@ -1,0 +1,92 @@
+#include "server/locks/lock_expirer.h"
+
+#include "protocol/file_lock_rules.h"
+#include "protocol/protocol_limits.h"
+#include "server/gc/file_use_log.h"
+#include "state/namespace/records.h"
+#include "state/namespace/silences.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kScanPeriod = 1s;
+// A paused leader receives no renewals, so a longer interval between two scans does not count.
+constexpr Duration kMaxCountedInterval = 2 * kScanPeriod;
+// Longer than the period of renewals, so that nothing is logged about a live holder.
+constexpr Duration kOverdueAge = kFileLockTimeout / 4;
+constexpr std::size_t kBatchKeyCount = 256;
+
+}  // namespace
+
+LockExpirer::Renewal::Renewal(LockExpirer& expirer, const pb::SetRequest& request)
+    : expirer_(expirer),
+      position_(
+          expirer.pending_renewals_.emplace(request.retry_id().session_id(), expirer.context_.loop.now())) {
+  expirer.renewed_keys_.insert(make_locks_key(request.set_file_locks().inode_id(), position_->first));
+}
+
+LockExpirer::LockExpirer(LeaderContext& context) : context_(context) { tasks_.spawn(scan_periodically()); }
+
+Task<> LockExpirer::scan_periodically() {
+  for (Duration delay{};; delay = kScanPeriod) {
+    co_await sleep_for(context_.loop, delay);
+    co_await scan_records();
+  }
+}
+
+bool LockExpirer::is_renewal_delayed(std::string_view key, MonotonicTime start_time, const Scan& scan) const {
+  if (scan.unrecorded_slots.contains(get_slot(read_big_endian<InodeId>(key, 1)))) return true;
+  // Unanswered renewals can fill a connection, so they also delay those of the session's other files.
+  const auto session_id = read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));
+  const auto oldest = pending_renewals_.lower_bound({session_id, MonotonicTime::min()});
+  return oldest != pending_renewals_.end() && *oldest <= std::pair(session_id, start_time);
+}
+
+Duration LockExpirer::observe_record(std::string_view key, const pb::HeldFileLocks& record,
+                                     const Scan& scan) {
+  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms};
+  if (scan.renewed_keys.contains(std::string(key))) {
+    current.silence = {};
+  } else if (const auto last = scan.previous_observations.find(std::string(key));
+             last != scan.previous_observations.end() && last->second.renewed_at == current.renewed_at) {
+    current.silence = last->second.silence;
+    if (!is_renewal_delayed(key, last->second.time, scan))
+      current.silence += std::min(current.time - last->second.time, kMaxCountedInterval);
+  }
+  observations_.emplace(std::string(key), current);
+  return current.silence;
+}
+
+// The next scan repeats a proposal that fails.
+Task<> LockExpirer::scan_records() {
+  Scan scan{.previous_observations = std::exchange(observations_, {}),
+            .renewed_keys = std::exchange(renewed_keys_, {})};
+  for (const auto& [epoch, slots] : find_unrecorded_slots(context_)) scan.unrecorded_slots.add(slots);
+  for (std::optional<std::string> cursor = ""; cursor;) {
+    pb::SetCommand silences;
+    pb::SetCommand expiry;
+    std::size_t key_count = 0;
+    const auto visit_record = [&](std::string_view key, std::string_view value) {
+      const auto record = parse_record<pb::HeldFileLocks>(value);
+      const Duration silence = observe_record(key, record, scan);
+      if (silence >= (record.locks().empty() ? kRetryRetention : kFileLockTimeout)) {
+        expiry.mutable_expire_file_locks()->add_keys(std::string(key));
+        expiry.mutable_expire_file_locks()->set_deadline(context_.state.get_clock());
+      } else if (!record.locks().empty() && silence > record.silence_ms() * 1ms &&
+                 context_.estimate_age(record.renewed_at()) >= kOverdueAge) {
+        add_silence(silences, key, record.renewed_at(), silence);
+      }
+      if (++key_count == kBatchKeyCount) cursor = std::string(key) + '\0';
+      return !cursor;
+    };
+    const Status scanned =
+        scan_owned_records(context_.state.store, Table::kFileLocks, context_.state.get_owned_slots(),
+                           visit_record, *std::exchange(cursor, std::nullopt));
+    if (!scanned) co_return;
+    if (expiry.has_expire_file_locks()) co_await context_.propose(expiry);
+    if (silences.has_record_silences()) co_await context_.propose(silences);
+    if (cursor) co_await sleep_for(context_.loop, 1ms);
+  }
+}
+
+}  // namespace shoal

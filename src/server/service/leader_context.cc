@@ -1,0 +1,106 @@
+#include "server/service/leader_context.h"
+
+#include "rpc/message_codec.h"
+#include "state/namespace/blockers.h"
+#include "state/namespace/logical_clock.h"
+#include "state/namespace/records.h"
+#include "state/namespace/revival_records.h"
+
+namespace shoal {
+namespace {
+
+// Calls to other sets are repeated by their callers' own loops.
+constexpr Duration kPeerRequestTimeout = 10s;
+
+// The verification itself, and the restore that it may wait for, use only the other commands.
+bool depends_on_ownership(const pb::SetCommand& command) {
+  if (command.has_adopt_moves() || command.has_advance_move()) return false;
+  return command.maintenance_case() != pb::SetCommand::MAINTENANCE_NOT_SET ||
+         !get_request_slots(command.request()).empty();
+}
+
+}  // namespace
+
+LeaderContext::LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
+                             VolumeLayout& volume_layout)
+    : loop(transport.get_loop()),
+      state(machine.get_state()),
+      moves(machine.get_moves()),
+      log(replicated_log),
+      layout(volume_layout),
+      router(transport, volume_layout, {.request_timeout = kPeerRequestTimeout}),
+      command_applied(loop) {}
+
+bool LeaderContext::is_ownership_verified() {
+  if (verified_revival_version >= log.get_revival_version()) return true;
+  if (const Result<std::uint64_t> version = get_integer_record(state.store, make_verified_revival_key()))
+    verified_revival_version = *version;
+  return verified_revival_version >= log.get_revival_version();
+}
+
+Task<> LeaderContext::wait_for_verified_ownership() {
+  while (!is_ownership_verified()) co_await command_applied.wait();
+}
+
+std::uint64_t LeaderContext::get_unrepaired_revival() const {
+  const std::uint64_t revival_count =
+      std::max(layout.get_revival_count(), state.get_counters().revival_count());
+  return revival_count > layout.get_repaired_revival_count() ? revival_count : 0;
+}
+
+Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,
+                                             Urgency urgency) {
+  if (!is_ownership_verified() && depends_on_ownership(command)) co_await wait_for_verified_ownership();
+  pb::SetResponse response;
+  take_response(co_await start_proposal(command, std::move(payloads), urgency), response);
+  co_return response;
+}
+
+Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
+                                                       Urgency urgency, MonotonicTime deadline) {
+  command.set_agreed_time(log.get_agreed_time_ns());
+  command.set_version(kCommandVersion);
+  command.set_revival_version(log.get_revival_version());
+  if (command.revival_version() != 0 || layout.get_revival_count() != 0)
+    command.set_revival_count(layout.get_revival_count());
+  return log.propose_before(deadline, encode_body(command), std::move(payloads), urgency);
+}
+
+Duration LeaderContext::estimate_age(Timestamp timestamp) const {
+  const Duration age =
+      Duration(log.get_agreed_time_ns()) - Duration(to_file_time(state.get_counters(), timestamp));
+  return std::max(age, Duration::zero());
+}
+
+void LeaderContext::take_response(Result<std::any> result, pb::SetResponse& response) {
+  if (result) {
+    response = std::move(std::any_cast<pb::SetResponse&>(*result));
+  } else {
+    response = make_reply(result.error()).response;
+  }
+}
+
+Task<Status> LeaderContext::propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads,
+                                             Urgency urgency) {
+  command.mutable_request()->set_slot(slot);
+  command.mutable_request()->set_slot_epoch(UINT64_MAX);
+  co_return to_status((co_await propose(command, std::move(payloads), urgency)).outcome());
+}
+
+Task<SetReply> LeaderContext::call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads) {
+  co_await wait_for_verified_ownership();
+  router.observe_clock(state.get_clock());
+  const std::uint32_t channel = retry_ids.acquire_channel(request, router.get_clock());
+  SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
+  retry_ids.release_channel(channel, reply.get_code());
+  co_return reply;
+}
+
+Timestamp LeaderContext::get_priority(const pb::SetRequest& request) const {
+  const pb::Transaction* transaction = find_transaction(request);
+  // The sender may have seen the clock of a set that is ahead of this one.
+  return std::min(transaction != nullptr ? transaction->priority() : request.retry_id().started_at(),
+                  state.get_clock());
+}
+
+}  // namespace shoal

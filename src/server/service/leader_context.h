@@ -1,0 +1,59 @@
+// What the parts of a set's leader share. It and they exist for one term, so their tasks end with it.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/runtime/async.h"
+#include "raft/replicated_log.h"
+#include "routing/retry_id_allocator.h"
+#include "routing/router.h"
+#include "server/admission/request_deadlines.h"
+#include "server/service/set_state_machine.h"
+
+namespace shoal {
+
+struct LeaderContext {
+  LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
+                VolumeLayout& volume_layout);
+
+  // False from a revival until the log records that no other set owns a slot that the state has.
+  [[nodiscard]] bool is_ownership_verified();
+  Task<> wait_for_verified_ownership();
+  // Returns the number of the last revival, or 0 if a repair has followed it. An orphan that predates it may
+  // still have a name, and must not be removed.
+  [[nodiscard]] std::uint64_t get_unrepaired_revival() const;
+
+  // Returns the state machine's response, or the log's error as its outcome. A command that depends on the
+  // ownership of slots first waits until that is verified, and so does call_mutation.
+  Task<pb::SetResponse> propose(pb::SetCommand& command, std::vector<Bytes> payloads = {},
+                                Urgency urgency = Urgency::kImmediate);
+  // The two halves of propose, for a caller that saves its coroutine frame.
+  Future<Result<std::any>> start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
+                                          Urgency urgency, MonotonicTime deadline = MonotonicTime::max());
+  static void take_response(Result<std::any> result, pb::SetResponse& response);
+  // Proposes the leader's own work, which applies only if the set then owns `slot`.
+  Task<Status> propose_for_slot(Slot slot, pb::SetCommand command, std::vector<Bytes> payloads = {},
+                                Urgency urgency = Urgency::kImmediate);
+  // Sends the leader's own mutation to the owner of `slot`, with a retry id.
+  Task<SetReply> call_mutation(Slot slot, pb::SetRequest request, std::vector<Bytes> payloads = {});
+  // Returns the order of `request` among those that wait: the start of its operation, and 0 for a read.
+  [[nodiscard]] Timestamp get_priority(const pb::SetRequest& request) const;
+  // Depends on the wall clocks, so it must not decide safety.
+  [[nodiscard]] Duration estimate_age(Timestamp timestamp) const;
+
+  EventLoop& loop;
+  SetState& state;
+  const MoveState& moves;
+  ReplicatedLog& log;
+  VolumeLayout& layout;
+  Router router;
+  Notifier command_applied;
+  RequestDeadlines deadlines{loop};
+  RetryIdAllocator retry_ids{loop.generate_random()};
+  // By source: the slots that this set has taken over, and the time of the source's last batch for them.
+  std::map<SetId, std::pair<SlotSet, MonotonicTime>> source_contacts;
+  std::uint64_t verified_revival_version = 0;  // Caches the record for is_ownership_verified.
+};
+
+}  // namespace shoal

@@ -1,0 +1,129 @@
+// The descriptors of a replica set's operations: one for each case of SetRequest.operation, defined in
+// server/operations/, and one for each case of SetCommand.maintenance, defined in server/maintenance/.
+#pragma once
+
+#include <initializer_list>
+#include <optional>
+#include <span>
+
+#include "base/runtime/task.h"
+#include "rpc/transport.h"
+#include "state/migration/move_state.h"
+#include "state/namespace/inode_counting_store.h"
+#include "state/namespace/read_set.h"
+
+namespace shoal {
+
+class SetLeader;
+struct LeaderCall;
+
+class RoleSet {
+ public:
+  constexpr RoleSet(std::initializer_list<Role> roles) {
+    for (const Role role : roles) bits_ |= get_bit(role);
+  }
+  [[nodiscard]] constexpr bool contains(Role role) const { return (bits_ & get_bit(role)) != 0; }
+
+ private:
+  static constexpr unsigned get_bit(Role role) { return 1U << static_cast<unsigned>(role); }
+
+  unsigned bits_ = 0;
+};
+
+constexpr RoleSet kServerRoles{Role::kServer};
+constexpr RoleSet kAdministratorRoles{Role::kServer, Role::kAdministrator};
+constexpr RoleSet kWriterRoles{Role::kServer, Role::kAdministrator, Role::kClient, Role::kRootSquashClient};
+constexpr RoleSet kReaderRoles{Role::kServer, Role::kAdministrator, Role::kClient, Role::kRootSquashClient,
+                               Role::kReadOnlyClient};
+
+// Which of the fields `slot` and `slots` a request has.
+enum class SlotScope : std::uint8_t {
+  kOneSlot,  // `slot`, which is the result of Operation::get_slot.
+  kSlotList,
+  kSlotOrSlotList,
+  kSet,  // Neither.
+  kSetOrSlotList,
+};
+
+// The limits on the size of a request.
+enum class SizeClass : std::uint8_t {
+  kMetadata,        // A message of up to 4 MiB.
+  kContent,         // Also at most one payload, of up to one chunk.
+  kServerTransfer,  // Only the transport's limits.
+};
+
+struct ValidationContext {
+  [[nodiscard]] std::size_t get_payload_size() const {
+    return payloads.empty() ? 0 : payloads.front().size();
+  }
+
+  std::span<const Bytes> payloads;
+  Timestamp wall_time = 0;
+};
+
+struct ReadContext {
+  SetState& state;
+  const MoveState& moves;
+  pb::SetResponse& response;
+};
+
+struct ApplyContext {
+  SetState& state;
+  MoveState& moves;
+  InodeCountingStore& inode_counter;
+  const pb::SetCommand& command;
+  std::uint32_t payload_size = 0;  // Of the command's first payload.
+  pb::SetResponse& response;
+  pb::Outcome& outcome;  // That of `response`.
+};
+
+// A function that an operation does not need is null.
+struct Operation {
+  pb::SetRequest::OperationCase operation_case = pb::SetRequest::OPERATION_NOT_SET;
+
+  // The roles that may send the request.
+  RoleSet roles = {};
+  // True if a read-only client may send this request, although `roles` lacks it.
+  bool (*is_read_only)(const pb::SetRequest&) = nullptr;
+  // Replaces or refuses user and group id 0 in a valid request of a root-squashed client.
+  Status (*squash_root)(pb::SetRequest&) = nullptr;
+
+  SlotScope slot_scope = SlotScope::kOneSlot;
+  Slot (*get_slot)(const pb::SetRequest&) = nullptr;  // Exactly with kOneSlot. The request may be invalid.
+
+  bool needs_retry_id = false;  // A mutation of one slot, which takes effect once.
+  SizeClass size_class = SizeClass::kMetadata;
+  // Checks the operation's own fields, after everything above. The functions below rely on it.
+  Status (*validate)(const pb::SetRequest&, const ValidationContext&) = nullptr;
+
+  // Adds what `read` or `apply` reads. It must not read the Store.
+  void (*add_reads)(const pb::SetRequest&, const SetState&, ReadSet&) = nullptr;
+  // Answers from the state, without changing or suspending.
+  Status (*read)(const pb::SetRequest&, const ReadContext&) = nullptr;
+  // Changes the state on every replica. It must be deterministic, and keep its effect for old command
+  // versions.
+  Status (*apply)(const pb::SetRequest&, const ApplyContext&) = nullptr;
+
+  // The leader's work; see server/service/serving.h. An error becomes the reply's status, and success leaves
+  // that unchanged. Null if any member answers the request, in SetService.
+  Task<Status> (*serve)(SetLeader&, LeaderCall&) = nullptr;
+};
+
+// Work that only a leader proposes, and that therefore has no roles and no validation.
+struct MaintenanceOperation {
+  pb::SetCommand::MaintenanceCase operation_case = pb::SetCommand::MAINTENANCE_NOT_SET;
+  void (*add_reads)(const pb::SetCommand&, ReadSet&) = nullptr;
+  Status (*apply)(const pb::SetCommand&, const ApplyContext&) = nullptr;
+};
+
+std::span<const Operation* const> list_operations();
+std::span<const MaintenanceOperation* const> list_maintenance_operations();
+
+// Both return null if the message has no case that this release knows.
+const Operation* find_operation(const pb::SetRequest& request);
+const MaintenanceOperation* find_maintenance_operation(const pb::SetCommand& command);
+
+ReadSet get_read_set(const SetState& state, const pb::SetRequest& request);
+ReadSet get_read_set(const SetState& state, const pb::SetCommand& command);
+
+}  // namespace shoal

@@ -1,0 +1,89 @@
+#include "server/service/operation_list.h"
+
+#include <array>
+
+namespace shoal {
+
+std::span<const Operation* const> list_operations() {
+  static constexpr std::array kOperations{
+      &kAcknowledgeRecallOperation,
+      &kAnnounceMoveOperation,
+      &kAppendOperation,
+      &kChangePageLeaseOperation,
+      &kCheckReplicationOperation,
+      &kCheckUndecidedOperation,
+      &kDescribeClientsOperation,
+      &kDescribeDirectoryShareOperation,
+      &kDescribeSetOperation,
+      &kDetachDirectoryOperation,
+      &kEvictClientOperation,
+      &kExecuteOperation,
+      &kFenceMovesOperation,
+      &kFetchDirectoryOperation,
+      &kFindLockConflictOperation,
+      &kGetActivityOperation,
+      &kGetAttributesOperation,
+      &kGetDirectoryTimeOperation,
+      &kGetInodeOperation,
+      &kGetManyAttributesOperation,
+      &kGetPermissionsOperation,
+      &kGetUsageOperation,
+      &kImportBatchOperation,
+      &kInitializeSetOperation,
+      &kListDataRangesOperation,
+      &kListNarrowDirectoryOperation,
+      &kListWatcherOperation,
+      &kListWideDirectoryOperation,
+      &kLookupOperation,
+      &kPinListingOperation,
+      &kPingOperation,
+      &kPollDirectoryTimeOperation,
+      &kPrepareOperation,
+      &kProxyReadOperation,
+      &kPullEntriesOperation,
+      &kReadBatchOperation,
+      &kReadBlobsOperation,
+      &kReadChunkOperation,
+      &kRecallReadLeaseOperation,
+      &kRecoverTransactionOperation,
+      &kRelayMoveOperation,
+      &kReleaseEvictedClientOperation,
+      &kReleaseReadLeaseOperation,
+      &kReleaseWriteLeaseOperation,
+      &kRenewAppendOperation,
+      &kRenewHandlesOperation,
+      &kRenewPageLeaseOperation,
+      &kRenewReadLeasesOperation,
+      &kReportClosedFilesOperation,
+      &kReserveChunksOperation,
+      &kResolveOperation,
+      &kRestoreEntriesOperation,
+      &kRunMoveOperation,
+      &kScanRecordsOperation,
+      &kScanUsageOperation,
+      &kSetAttributesOperation,
+      &kSetExtendedAttributeOperation,
+      &kSetFileLocksOperation,
+      &kTouchDirectoriesOperation,
+      &kTransferFileUsesOperation,
+      &kTrimChunksOperation,
+      &kUnpinListingOperation,
+      &kWriteChunkOperation,
+      &kWriteInodeOperation,
+  };
+  return kOperations;
+}
+
+std::span<const MaintenanceOperation* const> list_maintenance_operations() {
+  static constexpr std::array kOperations{
+      &kAbortWideningOperation,      &kAdoptMovesOperation,       &kAdvanceMoveOperation,
+      &kBeginWideningOperation,      &kCollectGarbageOperation,   &kCountInodesOperation,
+      &kDefragmentChunkOperation,    &kExpireFileLocksOperation,  &kExpireOpenWritesOperation,
+      &kFenceWriteLeaseOperation,    &kFinishTruncationOperation, &kFinishWideningOperation,
+      &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
+      &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
+  };
+  return kOperations;
+}
+
+}  // namespace shoal

@@ -1,0 +1,23 @@
+// Reads of attributes and content that several operations share. The caller has waited until nothing blocks
+// the request, and has not suspended since.
+#pragma once
+
+#include "routing/router.h"
+#include "state/namespace/read_set.h"
+#include "state/namespace/set_state.h"
+
+namespace shoal {
+
+// False if reading the inode would have to wait or go to another set.
+bool is_settled_inode(const SetState& state, InodeId inode_id);
+// Returns no value unless is_settled_inode.
+Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id);
+// Adds the keys that read_attributes reads besides the inode.
+void add_attribute_reads(const SetState& state, InodeId inode_id, ReadSet& reads);
+Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
+
+Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);
+// Appends one payload for each range. Blobs are immutable, so any member may call it.
+Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads);
+
+}  // namespace shoal

@@ -1,0 +1,122 @@
+#include "server/service/serving.h"
+
+#include "protocol/file_lock_rules.h"
+#include "server/service/operation.h"
+
+namespace shoal {
+namespace {
+
+// Only get_attributes waits for a wide directory's times. The client of another read asks again if it needs
+// them.
+void omit_outdated_attributes(DirectoryTimePoller& poller, const pb::SetRequest& request,
+                              pb::SetResponse& response) {
+  if (request.has_lookup() && poller.are_times_outdated(response.outcome().attributes()))
+    response.mutable_outcome()->clear_attributes();
+  auto& batch = *response.mutable_many_attributes();
+  const auto is_outdated = [&](const pb::Attributes& attributes) {
+    return poller.are_times_outdated(attributes);
+  };
+  batch.erase(std::remove_if(batch.begin(), batch.end(), is_outdated), batch.end());
+}
+
+Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_for_mark) {
+  const pb::SetRequest& request = call.request;
+  pb::SetResponse& response = call.reply.response;
+  DirectoryTimePoller& poller = leader.directory_time_poller;
+  for (bool needs_times = request.has_get_attributes();; needs_times = false) {
+    SHOAL_CO_TRY(co_await begin_read(leader, call));
+    const Status status =
+        find_operation(request)->read(request, {leader.context.state, leader.context.moves, response});
+    // A missing name can be leased.
+    if (!request.has_lookup() || status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
+    if (!status) set_status(*response.mutable_outcome(), status);
+    if (!needs_times || !poller.are_times_outdated(response.outcome().attributes())) break;
+    response.Clear();
+    co_await poller.update_times(request.get_attributes());
+  }
+  omit_outdated_attributes(poller, request, response);
+  leader.file_uses.record_reply(call.connection_id, request, response);
+  if (request.watches_moves() && response.outcome().attributes().has_directory())
+    leader.move_announcer.add_watch(response.outcome().attributes().inode_id(), request.session_id(),
+                                    call.connection_id);
+  if (request.has_lease_request()) {
+    const bool has_deferred_times =
+        request.has_get_attributes() && poller.has_deferring_sets(response.outcome().attributes());
+    std::optional<std::string> unmarked_key =
+        leader.leases.grant_read_lease(request, call.connection_id, response, has_deferred_times);
+    if (unmarked_key && may_wait_for_mark) {
+      response.Clear();
+      co_await leader.leases.wait_for_mark(*std::move(unmarked_key));
+      co_return co_await read_and_grant(leader, call, /*may_wait_for_mark=*/false);
+    }
+  }
+  if (request.wants_short_lease() && !response.has_lease())
+    leader.short_leases.grant_for_read(request, call.connection_id, *response.mutable_outcome());
+  co_return {};
+}
+
+}  // namespace
+
+Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp) {
+  if (context.state.get_clock() >= timestamp) co_return {};
+  pb::SetCommand command;
+  command.mutable_request()->set_clock(timestamp);
+  command.mutable_raise_clock();
+  co_return to_status((co_await context.propose(command)).outcome());
+}
+
+Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
+  if (call.request.has_watch_interest()) leader.file_watches.grant_watches(call.request, call.connection_id);
+  co_return {};
+}
+
+Task<Status> serve_read(SetLeader& leader, LeaderCall& call) {
+  return read_and_grant(leader, call, /*may_wait_for_mark=*/true);
+}
+
+Task<Status> serve_proposal(SetLeader& leader, LeaderCall& call) {
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response);
+  co_return {};
+}
+
+Task<Status> serve_deferred_proposal(SetLeader& leader, LeaderCall& call) {
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response,
+                                   Urgency::kDeferred);
+  co_return {};
+}
+
+Task<> propose_mutation(SetLeader& leader, LeaderCall& call, Urgency urgency) {
+  RecordQueues::Ticket ticket = leader.stripe_gate.make_ticket();
+  if (const std::optional<StripeAccess> access = find_stripe_access(call.request, call.payloads)) {
+    co_await leader.stripe_gate.wait_for_access(find_written_inode(call.request), *access, ticket);
+    // A reservation would cancel an append. One under a page lease may be a writeback that a recall awaits.
+    if (call.request.has_reserve_chunks() && call.request.page_lease_id() == 0) {
+      if (co_await leader.appends.try_defer_request(call.request, call.reply.response)) co_return;
+    }
+  }
+  co_await leader.proposer.propose(call.request, std::move(call.payloads), call.reply.response, urgency);
+}
+
+Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction propose, Urgency urgency) {
+  pb::SetRequest& request = call.request;
+  pb::SetResponse& response = call.reply.response;
+  DirectoryWidener::PendingInsertion insertion(leader.widener, request);
+  if (insertion.is_contended()) co_await insertion.wait_for_freeze();
+  if (urgency != Urgency::kStreaming && !has_bulk_content(call.payloads))
+    leader.mutation_mix.record_small_mutation(leader.context.loop.now());
+  leader.file_watches.prepare_mutation(request);
+
+  co_await propose(leader, call, urgency);
+
+  leader.file_uses.record_reply(call.connection_id, request, response);
+  if (leader.file_watches.finish_mutation(request, call.connection_id, *response.mutable_outcome()))
+    co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());
+  co_return {};
+}
+
+Task<Status> serve_mutation(SetLeader& leader, LeaderCall& call) {
+  return run_mutation(leader, call, propose_mutation, Urgency::kImmediate);
+}
+
+}  // namespace shoal

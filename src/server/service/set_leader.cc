@@ -1,0 +1,104 @@
+#include "server/service/set_leader.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "server/admission/conflicts.h"
+#include "server/service/operation.h"
+#include "state/namespace/file_locks.h"
+
+namespace shoal {
+
+SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout)
+    : context(machine, log, transport, layout),
+      gate(context),
+      file_uses(context, transport),
+      leases(context, transport, file_uses),
+      proxy(context, transport),
+      short_leases(context, transport),
+      move_announcer(transport),
+      garbage_collector(context),
+      chunk_collector(context, open_writes, pending_appends),
+      closed_files(context, transport, file_uses, garbage_collector, chunk_collector),
+      proposer(context, gate, space_gate, leases, short_leases, open_writes),
+      file_watches(context, transport),
+      page_leases(context, transport, proposer),
+      clients(context, transport, leases, proxy, page_leases),
+      widener(context, leases, short_leases),
+      directory_times(context),
+      lock_queues(
+          context.loop,
+          [this](InodeId inode_id) {
+            // After a failed read, the waiters wake and get kUnavailable.
+            Result<LocksBySession> locks = list_held_locks(context.state, inode_id);
+            return locks ? *std::move(locks) : LocksBySession();
+          },
+          [&transport](ConnectionId connection_id) {
+            return transport.describe_connection(connection_id).has_value();
+          }),
+      lock_holders(context, transport),
+      move_sender(context, leases, short_leases, file_uses, directory_times) {
+  widener.start_pending_widenings();
+  directory_times.start_pending_report();
+}
+
+void SetLeader::handle_applied_command() {
+  context.command_applied.notify_all();
+  file_uses.handle_applied_command();
+  leases.handle_applied_command();
+  file_watches.handle_applied_command();
+  directory_time_poller.handle_applied_command();
+  widener.start_pending_widenings();
+  directory_times.start_pending_report();
+}
+
+void SetLeader::record_handle_renewal(const LeaderCall& call) {
+  for (const InodeId inode_id : call.request.renew_handles().inode_ids())
+    garbage_collector.renew_handle(inode_id);
+  closed_files.renew_handles(call.request.renew_handles());
+  file_uses.record_reply(call.connection_id, call.request, call.reply.response);
+}
+
+Task<> SetLeader::handle_request(LeaderCall& call) {
+  // A renewal proves that its sender is alive even if it then waits, or is refused.
+  if (call.request.has_renew_handles()) record_handle_renewal(call);
+  std::optional<LockExpirer::Renewal> lock_renewal;
+  if (call.request.set_file_locks().was_holding()) lock_renewal.emplace(lock_expirer, call.request);
+  if (call.request.has_set_file_locks())
+    lock_holders.record_contact(call.request.retry_id().session_id(), call.connection_id);
+  if (call.request.has_renew_page_lease()) page_leases.start_renewal(call.request.page_lease_id());
+  const absl::Cleanup finish_page_renewal = [&] {
+    if (call.request.has_renew_page_lease()) page_leases.finish_renewal(call.request.page_lease_id());
+  };
+
+  if (const Status ownership = move_sender.check_ownership_is_known(call.request); !ownership)
+    co_return set_status(*call.reply.response.mutable_outcome(), ownership);
+  while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
+    co_await move_sender.wait_for_write_budget();
+  ShortLeaseManager::Change change(short_leases, call.request);
+  if (change.has_conflicts()) co_await change.recall_conflicts();
+  const Status status = co_await find_operation(call.request)->serve(*this, call);
+  if (!status) co_return set_status(*call.reply.response.mutable_outcome(), status);
+  if (!call.request.has_retry_id()) co_return;
+  pb::Outcome& outcome = *call.reply.response.mutable_outcome();
+  change.grant_leases(call.request, call.connection_id, outcome);
+  if (outcome.renamed_directory_id() == 0) co_return;
+  // The request does not name this inode, but may have raised its change time.
+  const ShortLeaseKeys renamed_keys{outcome.renamed_directory_id()};
+  co_await short_leases.recall_leases(renamed_keys, call.request.retry_id().session_id());
+}
+
+Task<Status> SetLeader::wait_until_readable(const pb::SetRequest& request) {
+  while (true) {
+    SHOAL_CO_TRY(co_await gate.wait_until_runnable(request, true));
+    SHOAL_CO_ASSIGN(const InodeId directory_id, restoration_gate.find_unrestored_directory(request));
+    if (directory_id != 0) {
+      SHOAL_CO_TRY(co_await restoration_gate.restore_directory(directory_id));
+      continue;
+    }
+    const auto leased_keys = find_lease_conflicts(context.state, request);
+    if (leased_keys.empty()) co_return {};
+    SHOAL_CO_TRY(co_await leases.remove_marks({leased_keys.begin(), leased_keys.end()}));
+  }
+}
+
+}  // namespace shoal

@@ -1,0 +1,85 @@
+// Serves a replica set's requests for one term of leadership. Destroying it fails the requests in progress.
+#pragma once
+
+#include "server/admission/mutation_mix.h"
+#include "server/admission/mutation_proposer.h"
+#include "server/admission/request_gate.h"
+#include "server/admission/space_gate.h"
+#include "server/data/append_batcher.h"
+#include "server/directories/directory_time_poller.h"
+#include "server/directories/directory_time_reporter.h"
+#include "server/directories/directory_widener.h"
+#include "server/directories/move_announcer.h"
+#include "server/directories/replacement_batcher.h"
+#include "server/directories/restoration_gate.h"
+#include "server/gc/chunk_collector.h"
+#include "server/gc/closed_file_collector.h"
+#include "server/gc/garbage_collector.h"
+#include "server/leases/file_watch_manager.h"
+#include "server/leases/lease_manager.h"
+#include "server/leases/lease_proxy.h"
+#include "server/leases/page_lease_manager.h"
+#include "server/leases/short_lease_manager.h"
+#include "server/locks/lock_expirer.h"
+#include "server/locks/lock_holder_poller.h"
+#include "server/locks/lock_queues.h"
+#include "server/migration/move_sender.h"
+#include "server/service/client_manager.h"
+#include "server/service/leader_context.h"
+#include "server/service/usage_reporter.h"
+
+namespace shoal {
+
+// One validated request in progress. Everything that it refers to outlives the task that serves it.
+struct LeaderCall {
+  ConnectionId connection_id = 0;
+  pb::SetRequest& request;
+  std::vector<Bytes> payloads;
+  SetReply& reply;  // Empty at first.
+};
+
+// The parts are public for the `serve` functions of the operations. A part gets the others that it needs from
+// its constructor.
+class SetLeader {
+ public:
+  SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
+
+  Task<> handle_request(LeaderCall& call);
+  // Waits until no transaction and no lease blocks the read `request`, and its entries are restored.
+  Task<Status> wait_until_readable(const pb::SetRequest& request);
+  void handle_applied_command();
+  void record_handle_renewal(const LeaderCall& call);
+
+  LeaderContext context;
+  RequestGate gate;
+  RestorationGate restoration_gate{context};
+  FileUseLog file_uses;
+  LeaseManager leases;
+  LeaseProxy proxy;
+  ShortLeaseManager short_leases;
+  MoveAnnouncer move_announcer;
+  GarbageCollector garbage_collector;
+  LockExpirer lock_expirer{context};
+  OpenWriteDeadlines open_writes{context};
+  PendingAppends pending_appends{context};
+  ChunkCollector chunk_collector;
+  ClosedFileCollector closed_files;
+  UsageReporter usage_reporter{context, closed_files};
+  SpaceGate space_gate{context, closed_files, usage_reporter};
+  MutationProposer proposer;
+  StripeGate stripe_gate{context, open_writes};
+  AppendBatcher appends{context, proposer, stripe_gate, pending_appends};
+  ReplacementBatcher replacements{context, proposer};
+  FileWatchManager file_watches;
+  PageLeaseManager page_leases;
+  ClientManager clients;
+  DirectoryWidener widener;
+  DirectoryTimeReporter directory_times;
+  DirectoryTimePoller directory_time_poller{context, leases};
+  MutationMix mutation_mix;
+  LockQueues lock_queues;
+  LockHolderPoller lock_holders;
+  MoveSender move_sender;
+};
+
+}  // namespace shoal

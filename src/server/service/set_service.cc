@@ -1,0 +1,358 @@
+#include "server/service/set_service.h"
+
+#include <array>
+#include <optional>
+
+#include "rpc/admission_signal.h"
+#include "rpc/frame.h"
+#include "rpc/message_codec.h"
+#include "server/admission/read_only_clock.h"
+#include "server/admission/reply_size.h"
+#include "server/admission/request_validation.h"
+#include "server/leases/deferred_renewal.h"
+#include "server/service/arena_message.h"
+#include "server/service/client_traffic_meter.h"
+#include "server/service/operation.h"
+#include "server/service/record_prefetch.h"
+#include "server/service/record_reads.h"
+#include "server/service/scan_scheduler.h"
+#include "server/service/set_leader.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kLeaseDrainTimeout = 500ms;
+constexpr Duration kMaxProbeWait = 250ms;
+constexpr Duration kFileUseTransferTimeout = 5s;
+
+bool has_unknown_fields(const auto& message) {
+  return !message.GetReflection()->GetUnknownFields(message).empty();
+}
+
+// A client may add fields to a request, and every replica ignores them. The leader has refused a request
+// whose operation it does not know.
+bool is_known_command(const pb::SetCommand& command) {
+  const pb::SetRequest& request = command.request();
+  return !has_unknown_fields(command) &&
+         (request.operation_case() != pb::SetRequest::OPERATION_NOT_SET ||
+          command.maintenance_case() != pb::SetCommand::MAINTENANCE_NOT_SET || !has_unknown_fields(request));
+}
+
+class ReplicaSetService final : public SetService {
+ public:
+  ReplicaSetService(SetId set_id, Transport& transport, VolumeLayout& layout, Store& store,
+                    ReplicatedLog& log)
+      : transport_(transport), layout_(layout), log_(log), machine_(set_id, store) {
+    transport_.set_handler(Service::kSet, [this](const Peer& peer, Message message, Responder responder) {
+      if (responder) request_tasks_.spawn(serve(peer, std::move(message), std::move(responder)));
+    });
+  }
+  ~ReplicaSetService() override { transport_.set_handler(Service::kSet, nullptr); }
+
+  void load_state() override {
+    // A failed read has stopped the replica.
+    if (machine_.load()) learn_destination();
+  }
+
+  bool prepare_command(const Bytes& bytes) override {
+    pb::SetCommand& command = *prepared_command_.emplace();
+    return decode_body(bytes, command) && is_known_command(command);
+  }
+
+  std::any apply_command(const Bytes& /*command*/, std::span<const std::uint32_t> payload_sizes) override {
+    std::any result;
+    if (leader_) {
+      apply_to_machine(*prepared_command_.value(), payload_sizes, result.emplace<pb::SetResponse>());
+      if (const pb::SetCommand& command = *prepared_command_.value(); command.has_expire_file_locks())
+        leader_->leases.invalidate_fenced_files(command.expire_file_locks());
+      leader_->handle_applied_command();
+    } else {
+      ArenaMessage<pb::SetResponse> unused_response;
+      apply_to_machine(*prepared_command_.value(), payload_sizes, *unused_response);
+    }
+    return result;
+  }
+
+  void start_leading() override {
+    leader_.emplace(machine_, log_, transport_, layout_);
+    leader_term_ = log_.get_term();
+    import_predecessor_uses();
+    is_handing_over_ = false;
+    leading_started_.notify_all();
+  }
+
+  void stop_leading() override {
+    request_tasks_.cancel_all();
+    if (leader_) exported_bytes_ += leader_->move_sender.get_exported_bytes();
+    if (leader_ && is_handing_over_) send_file_uses(*leader_);
+    leader_.reset();
+  }
+
+  // Recalls the read leases, so that the next leader need not wait them out.
+  Task<> prepare_handover() override {
+    if (!leader_) co_return;
+    is_handing_over_ = true;
+    // The recalls end with the term, which this task can outlive.
+    const Promise<bool> finished(transport_.get_loop());
+    Timer timer(transport_.get_loop());
+    timer.start(kLeaseDrainTimeout, [finished] { finished.set_value(false); });
+    request_tasks_.spawn(drain_leases(finished));
+    co_await finished.get_future();
+  }
+
+  void cancel_handover() override {
+    if (!std::exchange(is_handing_over_, false) || !leader_) return;
+    leader_->leases.resume_grants();
+    leader_->proxy.resume_grants();
+    leader_->short_leases.resume_grants(ShortLeaseManager::Transfer::kHandover);
+  }
+
+  ClientTraffic measure_client_traffic() override {
+    return traffic_.measure_traffic(transport_.get_loop().now());
+  }
+
+  [[nodiscard]] SetStatistics get_statistics() const override {
+    const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
+    SetStatistics statistics{
+        .outgoing_move_epoch = outgoing ? outgoing->move().epoch() : 0,
+        .revival_count = machine_.get_state().get_counters().revival_count(),
+        .stale_layout_count = stale_layout_count_,
+        .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
+    for (const auto& [field_number, count] : request_counts_) {
+      const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
+      statistics.request_counts[field->name()] = count;
+    }
+    for (const auto& [field_number, durations] : request_latencies_) {
+      const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
+      statistics.request_latencies[field->name()] = durations;
+    }
+    return statistics;
+  }
+
+ private:
+  // What a reply needs to know of its request.
+  struct ReplyContext {
+    Responder responder;
+    std::uint64_t layout_version = 0;
+  };
+
+  void apply_to_machine(const pb::SetCommand& command, std::span<const std::uint32_t> payload_sizes,
+                        pb::SetResponse& response) {
+    machine_.apply(command, payload_sizes, response);
+    if (command.request().has_run_move()) learn_destination();
+  }
+
+  Task<> drain_leases(Promise<bool> finished) {
+    const Promise<bool> proxy_drained(transport_.get_loop());
+    request_tasks_.spawn(drain_proxy(proxy_drained));
+    co_await leader_->short_leases.drain(ShortLeaseManager::Transfer::kHandover, kAllSlots);
+    while (is_handing_over_ && co_await leader_->leases.drain(kAllSlots))
+      co_await sleep_for(transport_.get_loop(), 1ms);
+    finished.set_value(co_await proxy_drained.get_future());
+  }
+
+  Task<> drain_proxy(Promise<bool> finished) {
+    co_await leader_->proxy.drain();
+    finished.set_value(true);
+  }
+
+  // The successor is not known yet, so every member gets the uses. A loss only delays the freeing of files.
+  void send_file_uses(SetLeader& leader) {
+    const SetId set_id = machine_.get_state().get_set_id();
+    const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+    std::optional<pb::FileUses> uses =
+        leader.file_uses.export_uses(machine_.get_state().get_owned_slots(), set_id);
+    if (replica_set == nullptr || !uses) return;
+    uses->set_term(leader_term_);
+    pb::SetRequest request;
+    request.set_set_id(set_id);
+    request.set_volume_id(layout_.get_volume_id());
+    request.set_layout_version(layout_.get_version());
+    *request.mutable_transfer_file_uses() = *std::move(uses);
+    const Message message = encode_message(request);
+    for (const pb::ServerEndpoint& server : replica_set->servers()) {
+      transport_.start_call(server.address(), Channel::kDefault, Service::kSet, message,
+                            kFileUseTransferTimeout, Promise<Result<Message>>(transport_.get_loop()));
+    }
+  }
+
+  void receive_file_uses(const pb::FileUses& uses) {
+    predecessor_uses_ = uses;
+    predecessor_uses_expiry_.start(kFileUseTransferTimeout, [this] { predecessor_uses_.reset(); });
+    import_predecessor_uses();
+  }
+
+  // The leader of a term in between may have served uses that are missing.
+  void import_predecessor_uses() {
+    if (leader_ && predecessor_uses_ && predecessor_uses_->term() + 1 == leader_term_)
+      leader_->file_uses.import_predecessor_uses(*predecessor_uses_);
+  }
+
+  void learn_destination() {
+    const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
+    if (outgoing) layout_.merge_set(outgoing->move().destination());
+  }
+
+  Task<> serve(Peer peer, Message message, Responder responder) {
+    ArenaMessage<pb::SetRequest> request;
+    Status status = decode_request(message.body, *request);
+    ReplyContext context{std::move(responder), status ? request->layout_version() : layout_.get_version()};
+    const MonotonicTime start_time = transport_.get_loop().now();
+    if (status)
+      status =
+          validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
+    if (status && is_for_this_set(*request)) traffic_.record_request(peer, *request, start_time);
+    if (status && should_hold_probe(*request))
+      co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
+    if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs())
+      status = leader_->clients.start_request(peer, *request, message.payloads);
+    if (status) status = check_recipient(*request);
+    if (status && leader_ && peer.role == Role::kReadOnlyClient)
+      status = leader_->page_leases.check_read_only_request(*request);
+    if (status && leader_ && peer.role == Role::kReadOnlyClient)
+      status = co_await limit_read_only_clock(leader_->context, *request);
+    if (!status) co_return send_refusal(context, *request, status);
+
+    request->clear_volume_id();
+    const int operation = request->operation_case();
+    ++request_counts_[operation];
+    if (request->has_read_blobs())
+      co_return blob_read_tasks_.spawn(serve_blobs(peer, std::move(context), *request));
+    if (request->has_transfer_file_uses()) {
+      receive_file_uses(request->transfer_file_uses());
+      SetReply reply;
+      co_return send_reply(context, reply);
+    }
+    if (request->has_renew_handles()) co_await defer_handle_renewal(transport_, *leader_, peer, *request);
+    SetState& state = machine_.get_state();
+    const bool needs_prefetch = state.store.needs_prefetch();
+    if (needs_prefetch) co_await prefetch_records(state, *request);
+    if (may_have_large_reply(*request)) {
+      // A read must not hold budget while it waits for a lease or a transaction.
+      status = co_await leader_->wait_until_readable(*request);
+      if (status) status = co_await admit_reply(peer, *request);
+      if (!status) co_return send_refusal(context, *request, status);
+    }
+    if (needs_prefetch) co_await prefetch_scans(state, *request);
+    if (is_scan(state, *request)) {
+      co_await scans_.wait_for_turn(peer.connection_id, *request);
+    } else if (!request->has_ping()) {
+      scans_.record_small_request();
+    }
+    SetReply reply;
+    LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
+    co_await leader_->handle_request(call);
+    leader_->clients.finish_request(peer, *request, reply);
+    send_reply(context, reply);
+    request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
+  }
+
+  // A held probe tells a client of a new leader the moment that it serves, without polling.
+  [[nodiscard]] bool should_hold_probe(const pb::SetRequest& request) const {
+    return !leader_ && request.ping().waits_for_leadership() &&
+           request.layout_version() >= layout_.get_version();
+  }
+
+  bool is_for_this_set(const pb::SetRequest& request) {
+    return request.set_id() == machine_.get_state().get_set_id() &&
+           !layout_.is_other_volume(request.volume_id());
+  }
+
+  // Fails unless this replica can serve `request` now.
+  Status check_recipient(const pb::SetRequest& request) {
+    if (!is_for_this_set(request) || log_.has_diverged()) return ErrorCode::kNotLeader;
+    if (find_operation(request)->serve == nullptr) return {};
+    if (!leader_) return ErrorCode::kNotLeader;
+    if (!machine_.get_state().is_initialized() && request.has_import_batch()) return ErrorCode::kUnavailable;
+    return leader_->context.deadlines.check_deadline(request);
+  }
+
+  void send_refusal(ReplyContext& context, const pb::SetRequest& request, const Status& status) {
+    SetReply reply = make_reply(status);
+    if (status.code() == ErrorCode::kNotLeader && is_for_this_set(request)) {
+      reply.response.set_leader_address(log_.get_leader_address());
+    }
+    send_reply(context, reply);
+  }
+
+  Task<Status> admit_reply(Peer peer, const pb::SetRequest& request) {
+    SHOAL_CO_ASSIGN(const std::size_t size, estimate_reply_size(machine_.get_state(), request));
+    if (size <= kBaseWindowSize) co_return {};
+    const bool is_admitted = co_await transport_.admit_reply(peer, size);
+    if (is_admitted) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "the reply was not admitted: size={}", size);
+  }
+
+  Task<> serve_blobs(Peer peer, ReplyContext context, pb::SetRequest request) {
+    SetReply reply;
+    if (machine_.get_state().store.needs_prefetch()) co_await prefetch_records(machine_.get_state(), request);
+    Status status = co_await admit_reply(peer, request);
+    if (status)
+      status = co_await read_blobs(machine_.get_state().store, request.read_blobs(), reply.payloads);
+    if (!status) reply = make_reply(status);
+    send_reply(context, reply);
+  }
+
+  void send_reply(ReplyContext& context, SetReply& reply) {
+    // The state in memory may hold a part of a command.
+    if (machine_.get_state().store.has_failed()) reply = make_reply(ErrorCode::kUnavailable);
+    pb::SetResponse& response = reply.response;
+    if (leader_) response.set_leader_token(leader_->proposer.get_leader_token());
+    if (leader_) {
+      *response.mutable_leader_time() = leader_->context.deadlines.get_time();
+      response.mutable_leader_time()->set_agreed_time(leader_->context.log.get_agreed_time_ns());
+    }
+    // A proxy's reply has the owner's clock.
+    response.set_clock(std::max(response.clock(), machine_.get_state().get_clock()));
+    if (reply.get_code() == ErrorCode::kStaleLayout) {
+      ++stale_layout_count_;
+      add_redirects(context.layout_version, *response.mutable_layout_delta());
+    } else if (context.layout_version < layout_.get_version()) {
+      *response.mutable_layout_delta() = layout_.get_delta(context.layout_version);
+    }
+    Message message = encode_message(response, std::move(reply.payloads));
+    traffic_.record_reply(get_message_size(message));
+    context.responder(std::move(message));
+  }
+
+  // The set's own record of its slots is the authority, and may be ahead of the configuration.
+  void add_redirects(std::uint64_t layout_version, pb::LayoutDelta& delta) {
+    delta = layout_.get_delta(layout_version);
+    machine_.get_state().get_slot_map().visit(kAllSlots, [&](Interval slots, const SlotOwner& owner) {
+      layout_.get_slot_map().visit(SlotSet(slots), [&](Interval part, const SlotOwner& known_owner) {
+        if (owner.epoch > known_owner.epoch) {
+          *delta.add_assignments() = make_assignment(part, {.set_id = owner.set_id, .epoch = owner.epoch});
+        }
+      });
+    });
+  }
+
+  Transport& transport_;
+  VolumeLayout& layout_;
+  ReplicatedLog& log_;
+  SetStateMachine machine_;
+  std::optional<ArenaMessage<pb::SetCommand>> prepared_command_;
+  absl::btree_map<int, std::uint64_t> request_counts_;
+  std::map<int, DurationHistogram> request_latencies_;
+  std::uint64_t stale_layout_count_ = 0;
+  std::uint64_t exported_bytes_ = 0;
+  ClientTrafficMeter traffic_;
+  ScanScheduler scans_{transport_.get_loop()};
+  bool is_handing_over_ = false;
+  std::uint64_t leader_term_ = 0;  // That of `leader_`.
+  std::optional<pb::FileUses> predecessor_uses_;
+  Timer predecessor_uses_expiry_{transport_.get_loop()};
+  Notifier leading_started_{transport_.get_loop()};
+  std::optional<SetLeader> leader_;
+  TaskScope request_tasks_;
+  TaskScope blob_read_tasks_;  // They do not depend on leadership.
+};
+
+}  // namespace
+
+std::unique_ptr<SetService> SetService::create(SetId set_id, Transport& transport, VolumeLayout& layout,
+                                               Store& store, ReplicatedLog& log) {
+  return std::make_unique<ReplicaSetService>(set_id, transport, layout, store, log);
+}
+
+}  // namespace shoal

@@ -1,0 +1,42 @@
+// The entries and inodes that may be leased. It writes through to the Store, and mirrors the marks in memory.
+//
+// Invariant: while a lease is valid its record is marked, and no command changes what a mark covers. The
+// leader therefore recalls the leases and removes the mark first. A new leader or owner does not know the
+// holders, so it recalls them from every proxy or waits out one term, but only for marked records.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <string_view>
+
+#include "proto/lease.pb.h"
+#include "protocol/interval_set.h"
+#include "state/namespace/keys.h"
+
+namespace shoal {
+
+inline bool is_write_mark(const pb::LeaseMark& mark) { return mark.writer_session_id() != 0; }
+inline bool is_shared_mark(const pb::LeaseMark& mark) { return mark.max_proxy_set_id() != 0; }
+
+// Every `key` is that of the marked entry or inode.
+class LeaseMarks {
+ public:
+  explicit LeaseMarks(Store& store) : store_(store) {}
+
+  Status load(const SlotSet& owned_slots);
+  void put(const std::string& key, const pb::LeaseMark& mark);
+  void remove(const std::string& key);
+
+  // The pointer is valid until the marks change.
+  [[nodiscard]] const pb::LeaseMark* find(std::string_view key) const;
+  [[nodiscard]] std::vector<std::string> list_keys(std::string_view prefix) const;
+  [[nodiscard]] const auto& get_marks() const { return marks_; }
+  [[nodiscard]] std::size_t size() const { return marks_.size(); }
+
+ private:
+  Store& store_;
+  absl::btree_map<std::string, pb::LeaseMark, std::less<>> marks_;
+};
+
+}  // namespace shoal

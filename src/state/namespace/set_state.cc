@@ -1,0 +1,187 @@
+#include "state/namespace/set_state.h"
+
+#include <algorithm>
+
+#include "base/common/safety_rule.h"
+#include "protocol/protocol_limits.h"
+#include "protocol/revivals.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/logical_clock.h"
+#include "state/namespace/records.h"
+#include "state/namespace/revival_records.h"
+
+namespace shoal {
+namespace {
+
+// A follower keeps directory changes this long, to report them if its leader fails.
+constexpr Timestamp kHintRetentionNs = Duration(10s).count();
+
+}  // namespace
+
+SetState::SetState(SetId set_id, Store& backing_store)
+    : store(backing_store),
+      transactions(backing_store),
+      pins(backing_store),
+      leases(backing_store),
+      set_id_(set_id) {}
+
+Status SetState::load() {
+  SHOAL_ASSIGN(identity_, get_record_or_default<pb::SetIdentity>(store, make_key(Table::kIdentity)));
+  SHOAL_CHECK(identity_.format_version() <= kSetFormatVersion,
+              "the data has format version {}; this program reads up to {}", identity_.format_version(),
+              kSetFormatVersion);
+  SHOAL_CHECK(!is_initialized() || identity_.set_id() == set_id_,
+              "a store holds one set: stored_set_id={} set_id={}", identity_.set_id(), set_id_);
+  SHOAL_ASSIGN(counters_, get_record_or_default<pb::SetCounters>(store, make_key(Table::kCounters)));
+  slot_map_ = {};
+  for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
+  SHOAL_TRY(pins.load());
+  SHOAL_TRY(evicted_clients.load());
+  retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
+  directory_versions.reset(get_clock());
+  return load_slot_records();
+}
+
+Status SetState::load_slot_records() {
+  owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
+  SHOAL_TRY(transactions.load(owned_slots_));
+  SHOAL_TRY(leases.load(owned_slots_));
+  widening_directories.clear();
+  has_new_widenings = true;
+  return scan_owned_records(
+      store, Table::kWidening, owned_slots_, [this](std::string_view key, std::string_view value) {
+        widening_directories.emplace(parse_inode_id(key), parse_record<pb::Widening>(value));
+        return true;
+      });
+}
+
+Status SetState::save_identity() {
+  identity_.clear_assignments();
+  slot_map_.visit(kAllSlots, [this](Interval slots, const SlotOwner& owner) {
+    if (owner.set_id != kNoSet) *identity_.add_assignments() = make_assignment(slots, owner);
+  });
+  put_record(store, make_key(Table::kIdentity), identity_);
+  return load_slot_records();
+}
+
+Status SetState::initialize(const pb::InitializeSet& request) {
+  if (is_initialized()) return {};
+  identity_.set_format_version(kSetFormatVersion);
+  identity_.set_set_id(set_id_);
+  *identity_.mutable_options() = request.options();
+  for (const pb::SlotAssignment& assignment : request.assignments()) {
+    if (assignment.set_id() == set_id_) slot_map_.merge(assignment);
+  }
+  counters_.set_last_id(kRootInodeId);
+  SHOAL_TRY(save_identity());
+  if (owns(get_slot(kRootInodeId))) create_root_directory(*this, request.counts_subdirectories());
+  return {};
+}
+
+void SetState::start_command(const pb::SetCommand& command) {
+  const Timestamp previous_clock = get_clock();
+  if (command.has_revival_count() && command.revival_version() > counters_.revival_version())
+    store.put(make_survivor_time_key(command.revival_version()), encode_integer(previous_clock));
+  advance_clock(counters_, command);
+  SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
+              get_clock(), previous_clock);
+}
+
+void SetState::record_revivals(const pb::SetCommand& command) {
+  constexpr std::uint64_t kMaxLostIdCount = std::uint64_t{1} << 32;
+  if (command.revival_version() > counters_.revival_version()) {
+    counters_.set_revival_version(command.revival_version());
+    counters_.set_last_id(counters_.last_id() + kMaxLostIdCount);
+    if (command.has_revival_count()) counters_.set_revived_at(get_clock());
+    if (identity_.has_slots_imported_after_revival()) {
+      identity_.clear_slots_imported_after_revival();
+      identity_.clear_last_imported_at();
+      put_record(store, make_key(Table::kIdentity), identity_);
+    }
+  }
+  // The lost history may itself have skipped ids, or have acquired the counter of another revived set.
+  raise_revival_count(command.revival_count());
+}
+
+void SetState::raise_revival_count(std::uint64_t revival_count) {
+  if (revival_count <= counters_.revival_count()) return;
+  // predates_revival must hold for every id that was issued so far.
+  const std::uint64_t min_count = counters_.last_id() / kIdCountPerRevival + 1;
+  counters_.set_revival_count(std::max(revival_count, std::min(min_count, kMaxRevivalCount)));
+  counters_.set_revival_count_changed_at(get_clock());
+  counters_.set_last_id(std::max(counters_.last_id(), counters_.revival_count() * kIdCountPerRevival));
+}
+
+void SetState::record_link_change(InodeId inode_id) {
+  if (predates_revival(inode_id, counters_.revival_count())) counters_.set_old_link_changed_at(get_clock());
+}
+
+void SetState::finish_command() {
+  put_record(store, make_key(Table::kCounters), counters_);
+  if (get_clock() - hints_pruned_at_ < kHintRetentionNs) return;
+  absl::erase_if(changed_wide_directories,
+                 [this](const auto& change) { return change.second < hints_pruned_at_; });
+  hints_pruned_at_ = get_clock();
+}
+
+void SetState::raise_counters(const pb::SetCounters& counters) {
+  counters_.set_clock(std::max(counters_.clock(), counters.clock()));
+  counters_.set_retry_floor(std::max(counters_.retry_floor(), counters.retry_floor()));
+  // fsck needs the time of a revival even after the revived set has been removed.
+  counters_.set_source_revived_at(
+      std::max({counters_.source_revived_at(), counters.source_revived_at(), counters.revived_at()}));
+  // Otherwise, a revival that only the source has seen would get a second number for the source's new ids.
+  raise_revival_count(std::min(counters.revival_count(), counters.last_id() / kIdCountPerRevival));
+  if (is_enforced(SafetyRule::kMoveIdCounter)) {
+    counters_.set_last_id(std::max(counters_.last_id(), counters.last_id()));
+  }
+}
+
+std::uint64_t SetState::allocate_id() {
+  counters_.set_last_id(counters_.last_id() + 1);
+  SHOAL_CHECK(get_slot(counters_.last_id()) == 0, "replica set {} has used all ids", set_id_);
+  return counters_.last_id();
+}
+
+Status SetState::check_ownership(const pb::SetRequest& request) const {
+  bool is_current = true;
+  if (request.has_slots()) {
+    const SlotSet slots(request.slots());
+    is_current = owned_slots_.contains(slots) && slot_map_.get_max_epoch(slots) <= request.slot_epoch();
+  } else if (request.has_slot()) {
+    const SlotOwner& owner = slot_map_.find_owner(request.slot());
+    is_current = owner.set_id == set_id_ && owner.epoch <= request.slot_epoch();
+  }
+  return is_current ? Status() : ErrorCode::kStaleLayout;
+}
+
+Status SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  if (owner_id != set_id_) return save_owner(slots, owner_id, epoch);
+  if (counters_.revived_at() == 0) {
+    identity_.clear_last_imported_at();
+    return save_owner(slots, owner_id, epoch);
+  }
+  SlotSet imported_slots(identity_.slots_imported_after_revival());
+  imported_slots.add(slots);
+  *identity_.mutable_slots_imported_after_revival() = imported_slots.to_slot_list();
+  return adopt_owner(slots, owner_id, epoch);
+}
+
+Status SetState::adopt_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  if (owner_id == set_id_ && !identity_.has_last_imported_at())
+    identity_.set_last_imported_at(identity_.last_acquired_at());
+  return save_owner(slots, owner_id, epoch);
+}
+
+Status SetState::save_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
+  slot_map_.merge(slots, {.set_id = owner_id, .epoch = epoch});
+  if (owner_id == set_id_) identity_.set_last_acquired_at(get_clock());
+  return save_identity();
+}
+
+SlotSet get_request_slots(const pb::SetRequest& request) {
+  if (request.has_slots()) return SlotSet(request.slots());
+  return request.has_slot() ? SlotSet(Interval{request.slot(), request.slot() + 1}) : SlotSet();
+}
+
+}  // namespace shoal

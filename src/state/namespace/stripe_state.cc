@@ -1,0 +1,225 @@
+#include "state/namespace/stripe_state.h"
+
+#include <algorithm>
+
+#include "protocol/stripes.h"
+#include "state/namespace/block_map.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/records.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kMaxReservedIntervalCount = 256;
+constexpr std::size_t kMaxFencedIntervalCount = 8;
+
+// Beyond `max_count` intervals, the two nearest are joined.
+void add_interval(IntervalSet::Bounds& bounds, Interval interval, std::size_t max_count) {
+  IntervalSet indexes(bounds);
+  indexes.add({std::max(interval.begin, 1U), interval.end});
+  const std::span<const Interval> intervals = indexes.get_intervals();
+  if (intervals.size() > max_count) {
+    Interval smallest_gap{0, UINT32_MAX};
+    for (std::size_t index = 1; index < intervals.size(); ++index) {
+      const Interval gap{intervals[index - 1].end, intervals[index].begin};
+      if (gap.end - gap.begin < smallest_gap.end - smallest_gap.begin) smallest_gap = gap;
+    }
+    indexes.add(smallest_gap);
+  }
+  bounds = indexes.to_bounds();
+}
+
+// Requires a non-empty `chunk_indexes`, since a fence without bounds covers every chunk.
+void add_fence(pb::StripeState& stripes, const IntervalSet& chunk_indexes) {
+  const bool covers_every_chunk = get_fenced_chunks(stripes).contains(0);
+  stripes.set_fence_epoch(stripes.data_epoch());
+  if (covers_every_chunk) return;
+  for (const Interval& interval : chunk_indexes.get_intervals())
+    add_interval(*stripes.mutable_fence_bounds(), interval, kMaxFencedIntervalCount);
+}
+
+// Requires that the data epoch has just been raised by 1.
+void fence_open_writes(pb::StripeState& stripes, std::uint64_t file_size) {
+  if (stripes.fenced_epochs_size() == kMaxFencedEpochCount)
+    stripes.mutable_fenced_epochs()->DeleteSubrange(0, 1);
+  pb::FencedEpoch& fenced = *stripes.add_fenced_epochs();
+  fenced.set_epoch(stripes.data_epoch() - 1);
+  fenced.set_file_size(file_size);
+  fenced.set_write_count(stripes.open_writes().count());
+  add_fence(stripes, IntervalSet(stripes.open_writes().chunk_bounds()));
+  stripes.clear_open_writes();
+}
+
+void open_write(SetState& state, pb::Attributes& attributes, const pb::ReserveChunks& request) {
+  pb::OpenWrites& writes = *attributes.mutable_stripes()->mutable_open_writes();
+  if (writes.count() == 0) {
+    writes.set_started_at(state.get_clock());
+    state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
+  }
+  writes.set_count(writes.count() + 1);
+  add_interval(*writes.mutable_chunk_bounds(), {request.begin_index(), request.end_index()},
+               kMaxFencedIntervalCount);
+  if (request.purpose() == pb::ReserveChunks::PURPOSE_WRITE) {
+    writes.set_max_chunk_count(
+        std::max(writes.max_chunk_count(), request.end_index() - request.begin_index()));
+    if (attributes.has_block_map()) {
+      add_interval(*writes.mutable_written_bounds(), {request.begin_index(), request.end_index()},
+                   kMaxFencedIntervalCount);
+    }
+  }
+  // Cached content is valid for one change time, and this write may never be published.
+  update_change_time(state, attributes, state.get_clock());
+  if (state.command_version >= 2) update_modification_time(state, attributes, state.get_clock());
+}
+
+// Ends one fenced write of `epoch`, and returns the file size at its fence.
+Result<std::uint64_t> close_fenced_write(pb::StripeState& stripes, std::uint64_t epoch) {
+  auto& epochs = *stripes.mutable_fenced_epochs();
+  const auto fenced = std::ranges::find(epochs, epoch, &pb::FencedEpoch::epoch);
+  if (fenced == epochs.end())
+    return make_error(ErrorCode::kIo, "the outcome of a write with data epoch {} is no longer known", epoch);
+  const std::uint64_t file_size = fenced->file_size();
+  fenced->set_write_count(fenced->write_count() - 1);
+  if (fenced->write_count() == 0) epochs.erase(fenced);
+  return file_size;
+}
+
+void remove_finished_work_record(SetState& state, const pb::Attributes& attributes) {
+  if (attributes.stripes().append_pending() && state.command_version >= 2) return;
+  if (attributes.stripes().truncations().empty() && !attributes.stripes().has_open_writes())
+    state.store.remove(make_key(Table::kTruncated, attributes.inode_id()));
+}
+
+}  // namespace
+
+void add_reservation(pb::Attributes& attributes, Interval chunk_indexes) {
+  add_interval(*attributes.mutable_stripes()->mutable_reserved_bounds(), chunk_indexes,
+               kMaxReservedIntervalCount);
+}
+
+Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size) {
+  pb::StripeState& stripes = *attributes.mutable_stripes();
+  stripes.set_data_epoch(stripes.data_epoch() + 1);
+  stripes.set_last_truncation_epoch(stripes.data_epoch());
+  stripes.set_append_pending(false);
+  auto& truncations = *stripes.mutable_truncations();
+  while (!truncations.empty() && truncations.rbegin()->size() >= size) truncations.RemoveLast();
+  pb::Truncation& truncation = *truncations.Add();
+  truncation.set_epoch(stripes.data_epoch());
+  truncation.set_size(size);
+  SHOAL_TRY(remove_blocks(state, attributes, size, kMaxFileSize));
+  if (stripes.has_open_writes()) fence_open_writes(stripes, attributes.size());
+  state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
+  return {};
+}
+
+Status close_write(SetState& state, pb::Attributes& attributes) {
+  pb::StripeState& stripes = *attributes.mutable_stripes();
+  if (stripes.open_writes().count() > 1) {
+    stripes.mutable_open_writes()->set_count(stripes.open_writes().count() - 1);
+    return {};
+  }
+  stripes.clear_open_writes();
+  // A write that a truncation has cut off reserves its whole range again, but writes only a part of it.
+  SHOAL_TRY(remove_blocks(state, attributes, attributes.size(), kMaxFileSize));
+  remove_finished_work_record(state, attributes);
+  return {};
+}
+
+void set_append_pending(SetState& state, pb::Attributes& attributes, bool is_pending) {
+  attributes.mutable_stripes()->set_append_pending(is_pending);
+  if (state.command_version < 2) return;
+  if (is_pending) state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
+  remove_finished_work_record(state, attributes);
+}
+
+Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome) {
+  using Request = pb::ReserveChunks;
+  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const pb::ByteRange& written = request.written_range();
+  SHOAL_TRY(limit_range_count(state, inode, written.begin(), written.end()));
+  pb::StripeState& stripes = *attributes.mutable_stripes();
+  const bool is_abandoning = request.purpose() == Request::PURPOSE_ABANDON;
+  // A failed write may have changed some of its chunks.
+  if (is_abandoning && state.command_version >= 2)
+    update_modification_time(state, attributes, state.get_clock());
+  // An appender must be the only writer in its epoch.
+  if (is_abandoning ? request.previous_epoch() == stripes.data_epoch() : stripes.append_pending())
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
+  if (request.has_previous_epoch()) {
+    const Result<std::uint64_t> fenced_size = close_fenced_write(stripes, request.previous_epoch());
+    SHOAL_TRY(fenced_size);
+    outcome.set_offset(*fenced_size);
+  }
+  SHOAL_TRY(create_block_map(state, attributes));
+  SHOAL_TRY(add_blocks(state, attributes, written.begin(), written.end()));
+  if (!is_abandoning && request.purpose() != Request::PURPOSE_HOLE)
+    add_reservation(attributes, {request.begin_index(), request.end_index()});
+  if (request.purpose() == Request::PURPOSE_WRITE || request.purpose() == Request::PURPOSE_HOLE)
+    open_write(state, attributes, request);
+  // Buffered writes reach a chunk in any order, so a read that began before the lease must start again.
+  if (request.purpose() == Request::PURPOSE_LEASED_WRITES)
+    stripes.set_last_truncation_epoch(stripes.data_epoch());
+  put_inode(state, inode);
+  *outcome.mutable_attributes() = std::move(attributes);
+  return {};
+}
+
+void fence_leased_writes(pb::Attributes& attributes) {
+  add_fence(*attributes.mutable_stripes(), IntervalSet({1, UINT32_MAX}));
+}
+
+Status expire_open_writes(SetState& state, const pb::ExpireOpenWrites& request) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
+  if (!inode) return {};
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  const pb::StripeState& stripes = attributes.stripes();
+  if (request.append_epoch() != 0 ? stripes.append_pending() && stripes.data_epoch() == request.append_epoch()
+                                  : stripes.open_writes().started_at() == request.started_at())
+    SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
+  put_inode(state, *inode);
+  return {};
+}
+
+Status fence_chunk_writes(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  if (!inode || !inode->attributes().has_stripes()) return {};
+  pb::Attributes& attributes = *inode->mutable_attributes();
+  SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
+  attributes.mutable_stripes()->set_fence_epoch(attributes.stripes().data_epoch());
+  attributes.mutable_stripes()->clear_fence_bounds();
+  put_inode(state, *inode);
+  return {};
+}
+
+Result<bool> is_being_fenced(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
+  return inode && get_fenced_chunks(inode->attributes().stripes()).contains(0);
+}
+
+Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& request) {
+  if (!request.has_size()) return false;
+  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
+  if (!inode) return false;
+  const auto& truncations = inode->attributes().stripes().truncations();
+  return truncations.size() >= kMaxPendingTruncationCount && request.size() > truncations.rbegin()->size();
+}
+
+Status finish_truncation(SetState& state, const pb::FinishTruncation& request) {
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
+  if (!inode) return {};
+  pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
+  if (stripes.fence_epoch() <= request.data_epoch()) {
+    stripes.clear_fence_epoch();
+    stripes.clear_fence_bounds();
+  }
+  auto& truncations = *stripes.mutable_truncations();
+  truncations.erase(truncations.begin(),
+                    std::ranges::upper_bound(truncations, request.data_epoch(), {}, &pb::Truncation::epoch));
+  remove_finished_work_record(state, inode->attributes());
+  put_inode(state, *inode);
+  return {};
+}
+
+}  // namespace shoal

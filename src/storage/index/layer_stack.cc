@@ -1,0 +1,115 @@
+#include "storage/index/layer_stack.h"
+
+namespace shoal::storage {
+namespace {
+
+// Iterates over the newest write of each key in a range.
+class LayerCursor {
+ public:
+  LayerCursor(const LayerStack& layers, std::string_view begin, std::string_view end) : end_key_(end) {
+    for (const auto& layer : layers) layer->append_ranges(begin, end, ranges_);
+    find_current();
+  }
+
+  // Null at the end.
+  [[nodiscard]] const BufferedWrite* get_current() const { return current_; }
+
+  void advance() {
+    for (auto& [next, end] : ranges_) {
+      if (next != end && next->write->key == current_->key) ++next;
+    }
+    find_current();
+  }
+
+ private:
+  void find_current() {
+    current_ = nullptr;
+    for (const auto& [next, end] : ranges_) {
+      if (next == end || next->write->key >= end_key_) continue;
+      if (current_ == nullptr || next->write->key <= current_->key) current_ = next->write;
+    }
+  }
+
+  std::string_view end_key_;
+  WriteLayer::RangeList ranges_;
+  const BufferedWrite* current_ = nullptr;
+};
+
+class LayeredReader final : public IndexReader {
+ public:
+  LayeredReader(LayerStack layers, std::shared_ptr<IndexReader> index)
+      : layers_(std::move(layers)), index_(std::move(index)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) override {
+    return get_from_layers(layers_, *index_, key);
+  }
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return scan_layers(layers_, *index_, begin, end, visitor);
+  }
+
+ private:
+  LayerStack layers_;
+  std::shared_ptr<IndexReader> index_;
+};
+
+}  // namespace
+
+const BufferedWrite* find_newest_write(std::span<const LayerStack::value_type> layers, HashedKey key) {
+  for (std::size_t count = layers.size(); count > 0; --count) {
+    if (const BufferedWrite* const write = layers[count - 1]->find_write(key)) return write;
+  }
+  return nullptr;
+}
+
+Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, IndexReader& index,
+                                                   std::string_view key) {
+  if (const BufferedWrite* const write = find_newest_write(layers, HashedKey(key)))
+    return std::optional<std::string>(write->value);
+  return index.get(key);
+}
+
+Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_view begin, std::string_view end,
+                   ScanVisitor visitor) {
+  if (begin >= end) return {};
+  LayerCursor cursor(layers, begin, end);
+  bool should_continue = true;
+  const auto visit_current = [&] {
+    const BufferedWrite& write = *cursor.get_current();
+    should_continue = !write.value || visitor(write.key, *write.value);
+    cursor.advance();
+  };
+  SHOAL_TRY(index.scan(begin, end, [&](std::string_view key, std::string_view value) {
+    bool is_shadowed = false;
+    while (should_continue && cursor.get_current() != nullptr && cursor.get_current()->key <= key) {
+      is_shadowed = cursor.get_current()->key == key;
+      visit_current();
+    }
+    if (should_continue && !is_shadowed) should_continue = visitor(key, value);
+    return should_continue;
+  }));
+  while (should_continue && cursor.get_current() != nullptr) visit_current();
+  return {};
+}
+
+Status write_layer(const WriteLayer& layer, Index& index) {
+  const std::vector<OrderedKey> keys = layer.sort_writes();
+  std::vector<IndexWrite> batch;
+  batch.reserve(keys.size());
+  for (const OrderedKey& key : keys) {
+    const BufferedWrite& write = *key.write;
+    if (!write.value && write.lower_state == LowerState::kUnknown) {
+      // A filter probe is cheaper than a tombstone, which later scans would have to skip.
+      SHOAL_ASSIGN(const std::optional<std::string> stored_value, index.get(write.key));
+      if (!stored_value) continue;
+    }
+    batch.push_back({write.key, write.value});
+  }
+  return index.write(batch);
+}
+
+std::shared_ptr<IndexReader> create_layered_reader(LayerStack layers,
+                                                   std::shared_ptr<IndexReader> index_snapshot) {
+  return std::make_shared<LayeredReader>(std::move(layers), std::move(index_snapshot));
+}
+
+}  // namespace shoal::storage

@@ -1,0 +1,128 @@
+#include "tools/admin/revocation.h"
+
+#include <algorithm>
+
+#include "base/runtime/async.h"
+#include "routing/revocation_call.h"
+#include "rpc/credential_identity.h"
+
+namespace shoal {
+namespace {
+
+// A reply may list the credentials of 12,000 clients.
+constexpr std::size_t kMaxConcurrentCallCount = 128;
+
+Task<Status> query_server(Transport& transport, Address address, pb::RevocationRequest request,
+                          Duration timeout, CredentialSurvey& survey) {
+  request.set_known_digest(survey.revocations.get_digest());
+  SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
+                  co_await call_revocation_service(transport, std::move(address), request, timeout));
+  survey.revocations.merge_entries(response.list());
+  for (const pb::CredentialUse& use : response.uses()) {
+    SHOAL_CO_ASSIGN(const CredentialIdentity credential, decode_identity(use.credential()));
+    survey.usages[credential].hosts.insert(use.hosts().begin(), use.hosts().end());
+    survey.usages[credential].connection_count += use.connection_count();
+  }
+  if (!response.has_server_credential()) co_return {};
+  SHOAL_CO_ASSIGN(const CredentialIdentity credential, decode_identity(response.server_credential()));
+  ++survey.usages[credential].server_count;
+  co_return {};
+}
+
+bool has_majority(const std::vector<Address>& addresses, const CredentialSurvey& survey) {
+  const auto has_succeeded = [&](const Address& address) { return !survey.failures.contains(address); };
+  return 2 * std::ranges::count_if(addresses, has_succeeded) > std::ssize(addresses);
+}
+
+Task<Result<CredentialSurvey>> query_servers(Transport& transport, const RevocationTargets& targets,
+                                             pb::RevocationRequest request) {
+  std::vector<Address> addresses = targets.config_addresses;
+  std::ranges::copy(targets.storage_addresses, std::back_inserter(addresses));
+  CredentialSurvey survey;
+  std::vector<Task<Status>> calls;
+  calls.reserve(addresses.size());
+  for (const Address& address : addresses)
+    calls.push_back(query_server(transport, address, request, targets.timeout, survey));
+  const std::vector<Status> statuses =
+      co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentCallCount);
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    if (statuses[index].code() == ErrorCode::kNotPermitted && request.dry_run())
+      co_return statuses[index].error();
+    if (!statuses[index]) survey.failures.emplace(addresses[index], statuses[index].error());
+  }
+  if (survey.failures.empty() || has_majority(targets.config_addresses, survey) ||
+      has_majority(targets.storage_addresses, survey))
+    co_return survey;
+  const bool is_change = request.has_change() && !request.dry_run();
+  co_return make_error(ErrorCode::kUnavailable, "{} of {} servers failed{}. The first error: {}",
+                       survey.failures.size(), addresses.size(),
+                       is_change ? ", so the change may be lost and must be repeated" : "",
+                       survey.failures.begin()->second.to_string());
+}
+
+Status check_effect(const RevocationChange& change, const RevocationResult& effect, bool is_listed) {
+  const std::set<std::string>& hosts = effect.disconnected_hosts;
+  if (hosts.size() > change.max_host_count) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "{} is in use on {} host{}, such as {}; see `shoal credentials list`. Replace the "
+                      "credential files there, or pass "
+                      "--disconnect-hosts {}",
+                      change.name, hosts.size(), hosts.size() == 1 ? "" : "s", *hosts.begin(), hosts.size());
+  }
+  if (hosts.empty() && !is_listed && !change.allows_unused_name) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "no connection uses {}. If the name is right, pass --allow-unused", change.name);
+  }
+  if (!effect.failures.empty() && !change.allows_unreachable_servers) {
+    return make_error(ErrorCode::kNotPermitted,
+                      "server {} did not answer, and may still use {}. Start it, or pass --allow-unreachable",
+                      effect.failures.begin()->first, change.name);
+  }
+  return {};
+}
+
+}  // namespace
+
+Task<Result<CredentialSurvey>> survey_credentials(Transport& transport, RevocationTargets targets) {
+  pb::RevocationRequest request;
+  request.set_lists_uses(true);
+  co_return co_await query_servers(transport, targets, request);
+}
+
+Task<Result<RevocationResult>> change_revocation(Transport& transport, RevocationTargets targets,
+                                                 RevocationChange change) {
+  SHOAL_CO_TRY(validate_credential_name(change.name));
+  pb::RevocationRequest request;
+  pb::Revocation& entry = *request.mutable_change();
+  entry.set_kind(change.kind);
+  entry.set_name(change.name);
+  entry.set_is_revoked(change.is_revoked);
+  request.set_dry_run(true);
+  request.set_lists_uses(change.is_revoked);
+  SHOAL_CO_ASSIGN(const CredentialSurvey survey, co_await query_servers(transport, targets, request));
+  RevocationResult result{.failures = survey.failures};
+  for (const auto& [credential, usage] : survey.usages)
+    result.disconnected_hosts.insert(usage.hosts.begin(), usage.hosts.end());
+  const std::uint64_t version = survey.revocations.get_entry(change.kind, change.name).version();
+  if (change.is_revoked) {
+    // Each server checks its own credential. For one that does not answer, its connections are the evidence.
+    change.allows_unreachable_servers |=
+        change.kind == pb::Revocation::CREDENTIAL &&
+        std::ranges::none_of(survey.usages, [](const auto& item) {
+          return item.first.role == Role::kServer && item.second.connection_count > 0;
+        });
+    SHOAL_CO_TRY(check_effect(change, result, /*is_listed=*/version != 0));
+  } else if (version == 0) {
+    co_return make_error(ErrorCode::kNotFound, "{} is not revoked", change.name);
+  }
+  if (change.is_dry_run) co_return result;
+  // The time also orders this change after one that only unreachable servers have.
+  entry.set_version(std::max(version + 1, transport.get_loop().get_wall_time_ns()));
+  request.set_dry_run(false);
+  request.set_lists_uses(false);
+  SHOAL_CO_ASSIGN(const CredentialSurvey applied, co_await query_servers(transport, targets, request));
+  result.failures = applied.failures;
+  co_return result;
+}
+
+}  // namespace shoal

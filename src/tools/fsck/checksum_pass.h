@@ -1,0 +1,14 @@
+// The first scan of a check. It counts the volume's objects, reports the faults of single records and the
+// cycles of directories, and narrows every other fault down to suspect buckets.
+#pragma once
+
+#include "routing/router.h"
+#include "tools/fsck/buckets.h"
+#include "tools/fsck/report.h"
+
+namespace shoal::fsck {
+
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, Timestamp revived_at,
+                                        FsckReport& report);
+
+}  // namespace shoal::fsck

@@ -1,0 +1,97 @@
+#include "tools/fsck/volume_reader.h"
+
+#include "base/runtime/async.h"
+#include "state/namespace/keys.h"
+
+namespace shoal::fsck {
+namespace {
+
+constexpr std::size_t kMaxConcurrentSetCount = 32;
+
+std::vector<SetId> list_sets(const VolumeLayout& layout) {
+  std::vector<SetId> set_ids;
+  for (const auto& [set_id, replica_set] : layout.get_sets()) {
+    if (!replica_set.servers().empty()) set_ids.push_back(set_id);
+  }
+  return set_ids;
+}
+
+// A set that was removed meanwhile reads as empty.
+Task<Result<pb::SetResponse>> call_set(Router& router, SetId set_id, pb::SetRequest request) {
+  SetReply reply = co_await router.call_set(set_id, std::move(request));
+  if (const Status status = reply.get_status(); !status && !router.get_layout().is_removed(set_id)) {
+    co_return make_error(status.code(), "cannot read replica set {}: {}", set_id, status.error().to_string());
+  }
+  co_return std::move(reply.response);
+}
+
+Task<Status> scan_set(Router& router, SetId set_id, std::uint32_t page_size, const PageHandler& handle_page,
+                      std::span<const Table> tables) {
+  for (const Table table : tables) {
+    pb::SetRequest request;
+    pb::ScanRecords& scan = *request.mutable_scan_records();
+    scan.set_begin(make_key(table));
+    scan.set_end(get_prefix_end(make_key(table)));
+    scan.set_limit(page_size);
+    while (!scan.begin().empty()) {
+      SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await call_set(router, set_id, request));
+      SHOAL_CO_TRY(co_await handle_page(set_id, response.records()));
+      scan.set_begin(response.next_key());
+    }
+  }
+  co_return {};
+}
+
+}  // namespace
+
+Task<Result<SetDescriptions>> describe_sets(Router& router) {
+  const std::vector<SetId> set_ids = list_sets(router.get_layout());
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  std::vector<Task<Result<pb::SetResponse>>> calls;
+  calls.reserve(set_ids.size());
+  for (const SetId set_id : set_ids) calls.push_back(call_set(router, set_id, request));
+  const auto responses = co_await await_all(router.get_loop(), std::move(calls));
+  SetDescriptions descriptions;
+  for (std::size_t index = 0; index < set_ids.size(); ++index) {
+    SHOAL_CO_TRY(responses[index]);
+    if (responses[index]->has_description()) descriptions[set_ids[index]] = responses[index]->description();
+  }
+  co_return descriptions;
+}
+
+Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
+                         std::span<const Table> tables) {
+  std::vector<Task<Status>> scans;
+  for (const SetId set_id : list_sets(router.get_layout())) {
+    scans.push_back(scan_set(router, set_id, page_size, handle_page, tables));
+  }
+  const auto statuses = co_await await_all(router.get_loop(), std::move(scans), kMaxConcurrentSetCount);
+  for (const Status& status : statuses) SHOAL_CO_TRY(status);
+  co_return {};
+}
+
+Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,
+                                                                 std::vector<InodeId> inode_ids) {
+  std::map<InodeId, pb::Attributes> attributes_by_id;
+  if (inode_ids.empty()) co_return attributes_by_id;
+  SlotSet slots;
+  for (const InodeId inode_id : inode_ids) slots.add(get_slot(inode_id));
+  const auto make_request = [&inode_ids](const SlotSet& owned_slots) {
+    pb::SetRequest request;
+    pb::InodeList& list = *request.mutable_get_many_attributes();
+    for (const InodeId inode_id : inode_ids) {
+      if (owned_slots.contains(get_slot(inode_id))) list.add_inode_ids(inode_id);
+    }
+    return request;
+  };
+  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies, co_await router.call_owners(slots, make_request));
+  for (const SetReply& reply : replies) {
+    for (const pb::Attributes& attributes : reply.response.many_attributes()) {
+      attributes_by_id[attributes.inode_id()] = attributes;
+    }
+  }
+  co_return attributes_by_id;
+}
+
+}  // namespace shoal::fsck

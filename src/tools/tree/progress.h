@@ -1,0 +1,32 @@
+// The counts and errors of an operation on a directory tree.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/common/error.h"
+
+namespace shoal::tree {
+
+struct Progress {
+  // After an error that every other entry would get too, the walk stops.
+  void record_error(const std::string& path, const Error& error) {
+    ++error_count;
+    if (!is_stopping) report_error(path, error);
+    is_stopping |= error.code == ErrorCode::kTimeout || error.code == ErrorCode::kEvicted ||
+                   error.code == ErrorCode::kReadOnly;
+  }
+
+  std::function<void(const std::string& path, const Error&)> report_error;
+  bool is_stopping = false;  // The walk starts no further entry.
+
+  std::uint64_t file_count = 0;  // Entries of any type but directories.
+  std::uint64_t directory_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t error_count = 0;
+  std::uint64_t skipped_file_count = 0;       // A copy found them at its destination.
+  std::uint64_t omitted_attribute_count = 0;  // Extended attributes that a copy's destination refuses.
+};
+
+}  // namespace shoal::tree

@@ -1,0 +1,220 @@
+#include "tools/tree/tree_copy.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <optional>
+
+#include "base/runtime/semaphore.h"
+#include "tools/tree/file_comparison.h"
+#include "tools/tree/tree_walk.h"
+
+namespace shoal::tree {
+namespace {
+
+// A file counts with its size, up to what its read-ahead can hold.
+constexpr std::uint64_t kMaxBufferedBytes = 256 * kMiB;
+constexpr std::uint64_t kMaxBufferedBytesOfFile = 32 * kMiB;
+
+// A source inode with several links. They are copied one at a time.
+struct LinkedInode {
+  LinkedInode(EventLoop& loop, std::uint32_t link_count) : unvisited_count(link_count), finished(loop) {}
+
+  std::uint32_t unvisited_count;
+  bool is_copying = false;
+  Notifier finished;
+  std::optional<LinkTarget> copy;
+  std::pair<std::uint64_t, std::int64_t> copied_size_and_time;
+};
+
+struct Copy {
+  // Returns null for an inode with one link.
+  std::shared_ptr<LinkedInode> record_link(const FileStatus& status) {
+    if (status.attributes.link_count <= 1) return nullptr;
+    const std::tuple key(status.file_system_id, status.attributes.inode_id, status.generation);
+    std::shared_ptr<LinkedInode>& inode = linked_inodes[key];
+    if (!inode) inode = std::make_shared<LinkedInode>(loop, status.attributes.link_count);
+    return --inode->unvisited_count != 0 ? inode : std::move(linked_inodes.extract(key).mapped());
+  }
+
+  EventLoop& loop;
+  ExistingFilePolicy policy;
+  Progress& progress;
+  Semaphore buffer_permits{loop, kMaxBufferedBytes};
+  absl::flat_hash_map<std::tuple<std::uint64_t, InodeId, std::int64_t>, std::shared_ptr<LinkedInode>>
+      linked_inodes;
+  // The file system id and inode id of each destination file with several links that was kept as a copy.
+  absl::flat_hash_set<std::pair<std::uint64_t, InodeId>> kept_inodes;
+};
+
+Error make_existing_destination_error() {
+  return {ErrorCode::kExists,
+          "the destination exists and is not an empty directory. DESTINATION names the copy itself; "
+          "--resume continues an earlier copy"};
+}
+
+class CopyVisitor final : public DirectoryVisitor {
+ public:
+  CopyVisitor(Copy& copy, std::unique_ptr<SourceDirectory> source,
+              std::unique_ptr<DestinationDirectory> destination, std::optional<std::string> root_name = {})
+      : copy_(copy),
+        source_(std::move(source)),
+        destination_(std::move(destination)),
+        root_name_(std::move(root_name)) {}
+
+  Task<Result<std::vector<DirectoryEntry>>> read_page() override { return source_->read_page(); }
+
+  Task<Status> visit_file(const DirectoryEntry& entry) override {
+    if (is_partial_name(get_copy_name(entry)) || is_partial_name(entry.name))
+      co_return Error{ErrorCode::kInvalidArgument,
+                      "the name is that of a partial file of an unfinished copy"};
+    SHOAL_CO_ASSIGN(const FileStatus status, co_await source_->get_status(entry));
+    if (S_ISDIR(status.attributes.mode)) co_return make_changed_source_error();
+    const std::shared_ptr<LinkedInode> inode = copy_.record_link(status);
+    if (!inode) co_return to_status(co_await copy_file(entry, status, std::nullopt));
+    while (std::exchange(inode->is_copying, true)) co_await inode->finished.wait();
+    const Status copied = co_await copy_link(entry, status, *inode);
+    inode->is_copying = false;
+    inode->finished.notify_all();
+    co_return copied;
+  }
+
+  Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
+    if (destination_->is_destination(entry.inode_id))
+      co_return Error{ErrorCode::kInvalidArgument,
+                      "is a directory of DESTINATION that was moved into SOURCE"};
+    Metadata metadata;
+    SHOAL_CO_ASSIGN(auto source, co_await source_->open_directory(entry, metadata));
+    auto destination = co_await destination_->create_directory(get_copy_name(entry));
+    const bool is_new = destination.code() != ErrorCode::kExists;
+    if (!is_new) destination = co_await open_existing_directory(get_copy_name(entry));
+    SHOAL_CO_TRY(describe_destination_error(to_status(destination)));
+    auto visitor = std::make_unique<CopyVisitor>(copy_, std::move(source), *std::move(destination));
+    visitor->metadata_ = std::move(metadata);
+    visitor->is_destination_new_ = is_new;
+    co_return std::unique_ptr<DirectoryVisitor>(std::move(visitor));
+  }
+
+  // A directory that lacks entries stays without its metadata, and so does not look complete.
+  Task<Status> leave_directory(bool is_complete) override {
+    if (!is_complete) co_return {};
+    SHOAL_CO_TRY(describe_destination_error(co_await destination_->set_metadata(metadata_)));
+    ++copy_.progress.directory_count;
+    co_return {};
+  }
+
+ private:
+  static Status describe_destination_error(const Status& status) {
+    if (status) return {};
+    return make_error(status.code(), "cannot create the copy: {}", status.error().to_string());
+  }
+
+  [[nodiscard]] const std::string& get_copy_name(const DirectoryEntry& entry) const {
+    return root_name_ ? *root_name_ : entry.name;
+  }
+
+  Task<Result<std::unique_ptr<DestinationDirectory>>> open_existing_directory(const std::string& name) {
+    SHOAL_CO_ASSIGN(auto directory, co_await destination_->open_directory(name));
+    if (copy_.policy == ExistingFilePolicy::kRefuse) {
+      SHOAL_CO_ASSIGN(const bool is_empty, co_await directory->is_empty());
+      if (!is_empty) co_return make_existing_destination_error();
+    }
+    SHOAL_CO_TRY(co_await directory->make_writable());
+    if (copy_.policy != ExistingFilePolicy::kRefuse) SHOAL_CO_TRY(co_await directory->remove_partial_files());
+    co_return std::move(directory);
+  }
+
+  // Fails if the name exists and the policy allows neither keeping nor replacing its file.
+  Task<Result<std::optional<Attributes>>> find_existing_file(const std::string& name) {
+    if (is_destination_new_) co_return std::nullopt;
+    Result<Attributes> existing = co_await destination_->get_attributes(name);
+    if (existing.code() == ErrorCode::kNotFound) co_return std::nullopt;
+    SHOAL_CO_TRY(describe_destination_error(to_status(existing)));
+    if (S_ISDIR(existing->mode))
+      co_return Error{ErrorCode::kIsDirectory, "the name of its copy is that of an existing directory"};
+    if (copy_.policy == ExistingFilePolicy::kRefuse)
+      co_return Error{ErrorCode::kExists, "the destination exists; --overwrite replaces it"};
+    co_return std::optional(*std::move(existing));
+  }
+
+  // A matching inode is kept unless `needs_link` is set. It is then the copy of no other source inode.
+  Task<Result<bool>> matches_source(const Attributes& existing, const DirectoryEntry& entry,
+                                    const FileStatus& status, bool needs_link) {
+    if (!has_equal_status(existing, status.attributes)) co_return Result<bool>(false);
+    const Semaphore::Permit permit =
+        co_await copy_.buffer_permits.acquire_permit(2 * std::min(existing.size, kMaxBufferedBytesOfFile));
+    if (copy_.progress.is_stopping) co_return ErrorCode::kInterrupted;
+    Result<ExistingFile> existing_file = co_await destination_->open_file(get_copy_name(entry), existing);
+    if (existing_file.code() == ErrorCode::kAccessDenied && copy_.policy == ExistingFilePolicy::kOverwrite)
+      co_return Result<bool>(false);
+    if (!existing_file) {
+      co_return make_error(existing_file.code(), "cannot read the existing copy: {}",
+                           existing_file.error().to_string());
+    }
+    SHOAL_CO_ASSIGN(SourceFile file, co_await source_->open_file(entry, status));
+    SHOAL_CO_ASSIGN(const bool is_equal, co_await is_equal_file(*existing_file, file, copy_.progress));
+    if (!is_equal || needs_link || existing.link_count <= 1) co_return Result<bool>(is_equal);
+    co_return Result<bool>(
+        copy_.kept_inodes.emplace(existing_file->file_system_id, existing.inode_id).second);
+  }
+
+  Task<Status> copy_link(const DirectoryEntry& entry, const FileStatus& status, LinkedInode& inode) {
+    const std::pair size_and_time(status.attributes.size, status.attributes.modification_time);
+    if (inode.copy && inode.copied_size_and_time != size_and_time) co_return make_changed_source_error();
+    SHOAL_CO_ASSIGN(const InodeId copy_id, co_await copy_file(entry, status, inode.copy));
+    if (!inode.copy) inode.copy = destination_->make_link_target(get_copy_name(entry), copy_id);
+    inode.copied_size_and_time = size_and_time;
+    co_return {};
+  }
+
+  // Returns the inode id of the copy. `target` is the copy of another link of the same inode.
+  Task<Result<InodeId>> copy_file(const DirectoryEntry& entry, const FileStatus& status,
+                                  std::optional<LinkTarget> target) {
+    const std::string& name = get_copy_name(entry);
+    SHOAL_CO_ASSIGN(const auto existing, co_await find_existing_file(name));
+    bool is_equal = existing && target && existing->inode_id == target->inode_id;
+    const bool needs_link = target && !is_equal;
+    if (existing && !is_equal) {
+      SHOAL_CO_ASSIGN(is_equal, co_await matches_source(*existing, entry, status, needs_link));
+      if (!is_equal && copy_.policy == ExistingFilePolicy::kResume)
+        co_return Error{ErrorCode::kExists, "the destination has a different file; --overwrite replaces it"};
+    }
+    if (is_equal && !needs_link) {
+      ++copy_.progress.skipped_file_count;
+      co_return existing->inode_id;
+    }
+    const RenameMode mode = existing ? RenameMode::kReplace : RenameMode::kNoReplace;
+    if (target) {
+      SHOAL_CO_TRY(describe_destination_error(co_await destination_->create_link(name, *target, mode)));
+      ++copy_.progress.file_count;
+      co_return target->inode_id;
+    }
+    const Semaphore::Permit permit = co_await copy_.buffer_permits.acquire_permit(
+        std::min(status.attributes.size, kMaxBufferedBytesOfFile));
+    if (copy_.progress.is_stopping) co_return ErrorCode::kInterrupted;
+    SHOAL_CO_ASSIGN(SourceFile file, co_await source_->open_file(entry, status));
+    const Result<InodeId> copy_id = co_await destination_->create_file(name, file, mode);
+    SHOAL_CO_TRY(describe_destination_error(to_status(copy_id)));
+    ++copy_.progress.file_count;
+    copy_.progress.byte_count += file.content.size();
+    co_return copy_id;
+  }
+
+  Copy& copy_;
+  std::unique_ptr<SourceDirectory> source_;
+  std::unique_ptr<DestinationDirectory> destination_;
+  std::optional<std::string> root_name_;  // In the visitor of the root's parent: the name of the root's copy.
+  Metadata metadata_;
+  bool is_destination_new_ = false;
+};
+
+}  // namespace
+
+Task<> copy_tree(EventLoop& loop, CopySource source, CopyDestination destination, std::string source_path,
+                 ExistingFilePolicy policy, Progress& progress) {
+  Copy copy{.loop = loop, .policy = policy, .progress = progress};
+  CopyVisitor parent(copy, std::move(source.parent), std::move(destination.parent), destination.name);
+  co_await walk_tree(loop, parent, std::move(source.entry), std::move(source_path), progress);
+}
+
+}  // namespace shoal::tree
