@@ -78,6 +78,9 @@ Status scan_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::stri
                   std::string_view end, ScanVisitor visitor) {
   const rocksdb::Slice upper_bound(end);
   options.iterate_upper_bound = &upper_bound;
+  // With range deletions enabled, RocksDB 7.8 drops the error of a table's first block, and with it the rest
+  // of that level. The index has no range deletions.
+  options.ignore_range_deletions = true;
   const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
   for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
     if (!visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) break;
