@@ -28,6 +28,20 @@ ChunkId get_written_chunk(const pb::SetRequest& request);
 
 class SpaceGate {
  public:
+  // Releases `byte_count`, which the caller has reserved.
+  class Reservation {
+   public:
+    Reservation(SpaceGate& gate, std::int64_t byte_count) : gate_(gate), byte_count_(byte_count) {}
+    Reservation(const Reservation&) = delete;
+    Reservation& operator=(const Reservation&) = delete;
+    ~Reservation() { gate_.release(byte_count_); }
+    [[nodiscard]] std::int64_t get_byte_count() const { return byte_count_; }
+
+   private:
+    SpaceGate& gate_;
+    std::int64_t byte_count_;
+  };
+
   SpaceGate(LeaderContext& context, ClosedFileCollector& closed_files, UsageReporter& usage_reporter)
       : context_(context), closed_files_(closed_files), usage_reporter_(usage_reporter) {}
 
