@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs missing packages and runs clang-format, shellcheck, flake8, mypy, a check of the module order, and clang-tidy.
+# Installs missing packages and runs clang-format, shellcheck, flake8, mypy, checks of the source layout, and clang-tidy.
 # Usage: scripts/lint.sh [SOURCE...]. Sources limit clang-tidy, which is the only slow check, to those files.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
@@ -42,6 +42,12 @@ check_module_includes() {
   return "$status"
 }
 
+# In src/mount, only procfs/ reads /proc. Other code may name its own executable, thread and descriptors there.
+check_procfs_readers() {
+  ! grep --recursive --line-number --exclude-dir=procfs --perl-regexp \
+    'make_thread_file_path|process_vm_readv|"/proc(?!/(self/exe|thread-self"|(self|thread-self|\{\})/fd\b))' src/mount
+}
+
 check_with_clang_tidy() {
   # For the generated headers and compile_commands.json. A separate directory lets a build run meanwhile.
   # Without precompiled headers, a missing #include is an error.
@@ -59,7 +65,8 @@ install_packages build lint
 cd "$REPOSITORY_ROOT"
 
 failed_checks=()
-for check in check_format check_scripts check_python check_python_types check_module_includes check_with_clang_tidy; do
+for check in check_format check_scripts check_python check_python_types check_module_includes check_procfs_readers \
+  check_with_clang_tidy; do
   echo "Running $check"
   "$check" || failed_checks+=("$check")
 done

@@ -24,12 +24,6 @@ struct DirectoryUses {
   std::vector<std::filesystem::path> bind_mount_paths;
 };
 
-// `text` is the content of /proc/ID/mountinfo. Returns the mount points on `device`, relative to its root.
-std::vector<std::filesystem::path> parse_mount_points(std::istream& text, dev_t device);
-
-// False if a scan cannot read the mounts of a request's caller.
-bool has_visible_mounts(pid_t thread_id, uid_t uid);
-
 class DirectoryUseScanner {
  public:
   DirectoryUseScanner(EventLoop& loop, KernelCaller& kernel, const NodeTable& nodes)

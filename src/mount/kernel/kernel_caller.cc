@@ -197,6 +197,18 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
   co_return result;
 }
 
+Task<bool> KernelCaller::lock_entry(std::uint64_t directory_id, std::string name) {
+  // Older kernels ignore FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
+  if (protocol_minor_ < 39) co_return false;
+  const std::function<int()> notify = [device = device_.get(), directory_id, name]() mutable {
+    const fuse_notify_inval_entry_out body{directory_id, static_cast<std::uint32_t>(name.size()),
+                                           FUSE_EXPIRE_ONLY};
+    return write_notification(device, FUSE_NOTIFY_INVAL_ENTRY, body, {name.data(), name.size() + 1});
+  };
+  const int error_number = co_await call_on_shared_thread(notify);
+  co_return error_number == 0;
+}
+
 void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
   write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
 }

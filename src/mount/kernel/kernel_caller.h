@@ -70,6 +70,9 @@ class KernelCaller {
   Task<std::optional<int>> call_until_blocked(std::function<int()> function,
                                               std::function<bool()> has_taken_effect);
 
+  // Returns true if `directory_id` has a dentry for `name`, and the directory's exclusive lock was taken
+  // after this call began. It needs no path or permission, and keeps the dentry.
+  Task<bool> lock_entry(std::uint64_t directory_id, std::string name);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.

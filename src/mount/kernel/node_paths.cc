@@ -2,44 +2,18 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <glob.h>
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
 
 #include <cerrno>
 #include <charconv>
-#include <fstream>
-#include <set>
+
+#include "mount/procfs/process_scan.h"
 
 namespace shoal {
-namespace {
 
 using std::filesystem::path;
-
-// Returns the paths in /proc that may lead to `device`.
-std::vector<path> list_process_paths(dev_t device) {
-  glob_t matches = {};
-  // A namespace's mount points are reached through its first process, and any other can exit meanwhile.
-  ::glob("/proc/{self/root,[0-9]*/{root,cwd,fd/*}}", GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
-  const std::vector<path> links(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
-  ::globfree(&matches);
-  std::vector<path> paths;
-  std::set<FileId> namespaces;
-  for (const path& link : links) {
-    if (get_file_id(AT_FDCWD, link).first == device) paths.push_back(link);
-    if (link.filename() != "root" ||
-        !namespaces.insert(get_file_id(AT_FDCWD, link.parent_path() / "ns/mnt")).second)
-      continue;
-    std::ifstream text(link.parent_path() / "mountinfo");
-    for (const auto& [mount_id, mount] : parse_mount_records(text)) {
-      if (mount.device == device) paths.emplace_back(link.string() + mount.mount_point);
-    }
-  }
-  return paths;
-}
-
-}  // namespace
 
 std::string make_private_name(NodeId node_id) { return fmt::format("{:0{}}", node_id, kMaxNameLength + 1); }
 

@@ -1,5 +1,6 @@
 #include "mount/file_system.h"
 #include "mount/kernel/node_paths.h"
+#include "mount/procfs/process_scan.h"
 #include "mount/procfs/system_call.h"
 
 namespace shoal {

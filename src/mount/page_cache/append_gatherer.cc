@@ -3,8 +3,6 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 
 #include "client/data/append_limit.h"
 #include "mount/procfs/caller_memory.h"
@@ -13,18 +11,6 @@
 
 namespace shoal {
 namespace {
-
-// prlimit would need CAP_SYS_RESOURCE for another user's process.
-std::uint64_t read_file_size_limit(pid_t thread_id) {
-  constexpr std::string_view kLabel = "Max file size";
-  std::ifstream limits(make_thread_file_path(thread_id, "limits"));
-  for (std::string line; std::getline(limits, line);) {
-    if (!line.starts_with(kLabel)) continue;
-    std::uint64_t limit = 0;
-    return std::istringstream(line.substr(kLabel.size())) >> limit ? limit : UINT64_MAX;
-  }
-  return 0;
-}
 
 // Returns no value on failure, and `first_part` if that is the whole call or the call exceeds kMaxAppendSize.
 std::optional<Bytes> read_call_content(pid_t thread_id, const SystemCall& call, std::uint64_t offset,

@@ -4,10 +4,9 @@
 
 #include <algorithm>
 #include <bit>
-#include <fstream>
 #include <map>
-#include <sstream>
 
+#include "mount/procfs/address_space.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/registered_files.h"
 #include "mount/procfs/system_call.h"
@@ -27,25 +26,15 @@ struct SubmissionQueue {
 // Blocks, because it needs the lock of the caller's address space. The key is the ring's inode number.
 std::map<ino_t, SubmissionQueue> read_submission_queues(pid_t thread_id) {
   std::map<ino_t, SubmissionQueue> queues;
-  std::ifstream text(make_thread_file_path(thread_id, "maps"));
-  for (std::string line; std::getline(text, line);) {
-    if (!line.ends_with(kRingMappingName)) continue;
-    std::uint64_t begin = 0;
-    std::uint64_t end = 0;
-    std::uint64_t offset = 0;
-    ino_t ring_id = 0;
-    char separator = 0;
-    std::string flags;
-    std::string device;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset >> device >>
-        std::dec >> ring_id;
-    auto& [entries, consumed_count] = queues[ring_id];
+  for (const Mapping& mapping : list_mappings(thread_id)) {
+    if (!mapping.name.ends_with(kRingMappingName)) continue;
+    auto& [entries, consumed_count] = queues[mapping.file_id.second];
     // The kernel's struct io_rings starts with the head of the submission queue.
-    if (offset == IORING_OFF_SQ_RING)
-      read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(&consumed_count, 1)));
-    if (offset != IORING_OFF_SQES) continue;
-    entries.resize((end - begin) / sizeof(io_uring_sqe));
-    read_caller_memory(thread_id, begin, std::as_writable_bytes(std::span(entries)));
+    if (mapping.file_offset == IORING_OFF_SQ_RING)
+      read_caller_memory(thread_id, mapping.address, std::as_writable_bytes(std::span(&consumed_count, 1)));
+    if (mapping.file_offset != IORING_OFF_SQES) continue;
+    entries.resize(mapping.length / sizeof(io_uring_sqe));
+    read_caller_memory(thread_id, mapping.address, std::as_writable_bytes(std::span(entries)));
   }
   return queues;
 }

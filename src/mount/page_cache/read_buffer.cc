@@ -1,16 +1,13 @@
 #include "mount/page_cache/read_buffer.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
 #include <sys/syscall.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
 #include <vector>
 
 #include "base/runtime/file_descriptor.h"
+#include "mount/procfs/address_space.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
@@ -22,9 +19,6 @@ namespace {
 constexpr Duration kCallDetectionTimeout = 50ms;
 constexpr Duration kSubmitterDetectionTimeout = 200us;
 constexpr int kMaxStoreCount = 8;
-// Bits of an entry of /proc/ID/pagemap.
-constexpr std::uint64_t kPresentOrSwapped = std::uint64_t{3} << 62;
-constexpr std::uint64_t kFileBacked = std::uint64_t{1} << 61;
 
 enum class StoreResult : std::uint8_t {
   kFinished,      // Also if there is nothing to store.
@@ -64,46 +58,6 @@ std::vector<Segment> list_request_segments(const DirectRead& read, const SystemC
   return segments;
 }
 
-// Returns no entries on failure.
-std::vector<std::uint64_t> read_page_entries(pid_t thread_id, std::uint64_t address, std::uint64_t length) {
-  const auto page_size = static_cast<std::uint64_t>(::sysconf(_SC_PAGESIZE));
-  std::vector<std::uint64_t> entries((address % page_size + length + page_size - 1) / page_size);
-  const std::size_t byte_count = entries.size() * sizeof(std::uint64_t);
-  const FileDescriptor file(
-      ::open(make_thread_file_path(thread_id, "pagemap").c_str(), O_RDONLY | O_CLOEXEC));
-  const auto offset = static_cast<off_t>(address / page_size * sizeof(std::uint64_t));
-  if (::pread(file.get(), entries.data(), byte_count, offset) != static_cast<ssize_t>(byte_count)) return {};
-  return entries;
-}
-
-// Much cheaper than list_shared_mappings.
-bool is_anonymous_memory(pid_t thread_id, const Segment& segment) {
-  const std::vector<std::uint64_t> entries = read_page_entries(thread_id, segment.address, segment.length);
-  return !entries.empty() && std::ranges::all_of(entries, [](std::uint64_t entry) {
-    return (entry & kPresentOrSwapped) != 0 && (entry & kFileBacked) == 0;
-  });
-}
-
-// Returns the writable ones of `device`.
-std::vector<Segment> list_shared_mappings(pid_t thread_id, dev_t device) {
-  std::vector<Segment> mappings;
-  std::ifstream text(make_thread_file_path(thread_id, "maps"));
-  for (std::string line; std::getline(text, line);) {
-    std::uint64_t begin = 0;
-    std::uint64_t end = 0;
-    std::uint64_t offset = 0;
-    unsigned major_number = 0;
-    unsigned minor_number = 0;
-    char separator = 0;
-    std::string flags;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end >> flags >> offset >> major_number >>
-        separator >> minor_number;
-    if (flags.ends_with('s') && flags[1] == 'w' && makedev(major_number, minor_number) == device)
-      mappings.push_back({begin, end - begin});
-  }
-  return mappings;
-}
-
 // This write pins the pages too, so only a read proves that they were not removed meanwhile.
 bool store_and_verify(const FileDescriptor& memory, std::uint64_t address, std::string_view content) {
   std::string stored(content.size(), '\0');
@@ -119,15 +73,16 @@ StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t 
   if (source.first != device) return StoreResult::kFinished;
   std::vector<Segment> segments = list_request_segments(read, call);
   if (source.second != read.inode_id || segments.empty()) return StoreResult::kOtherRequest;
-  std::erase_if(segments,
-                [&](const Segment& segment) { return is_anonymous_memory(read.thread_id, segment); });
+  std::erase_if(segments, [&](const Segment& segment) {
+    return is_anonymous_memory(read.thread_id, segment.address, segment.length);
+  });
   if (segments.empty()) return StoreResult::kFinished;
   // The descriptor stays bound to one address space. The call is read again after it is open, so no store
   // reaches a program that has taken over the thread id of a killed caller.
-  const FileDescriptor memory(
-      ::open(make_thread_file_path(read.thread_id, "mem").c_str(), O_RDWR | O_CLOEXEC));
+  const FileDescriptor memory = open_address_space(read.thread_id);
   if (parse_system_call(read_system_call_text(read.thread_id)) != call) return StoreResult::kFailed;
-  for (const Segment& mapping : list_shared_mappings(read.thread_id, device)) {
+  for (const Mapping& mapping : list_mappings(read.thread_id)) {
+    if (!mapping.is_shared || !mapping.is_writable || mapping.file_id.first != device) continue;
     for (const Segment& segment : segments) {
       const std::uint64_t begin = std::max(mapping.address, segment.address);
       const std::uint64_t end = std::min(mapping.address + mapping.length, segment.address + segment.length);

@@ -12,6 +12,8 @@
 namespace shoal {
 namespace {
 
+constexpr const char* kMountTablePath = "/proc/self/mountinfo";
+
 FileDescriptor open_if_root(const std::filesystem::path& directory_path, dev_t device) {
   constexpr ino_t kRootInodeNumber = 1;
   FileDescriptor directory(::open(directory_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
@@ -64,10 +66,16 @@ std::map<int, MountRecord> parse_mount_records(std::istream& text) {
   return mounts;
 }
 
+std::map<int, MountRecord> read_mount_table() {
+  std::ifstream text(kMountTablePath);
+  return parse_mount_records(text);
+}
+
+FileDescriptor open_mount_table() { return FileDescriptor(::open(kMountTablePath, O_RDONLY | O_CLOEXEC)); }
+
 FileDescriptor open_mount_root(const MountPoint& mount_point) {
   if (FileDescriptor root = open_if_root(mount_point.initial_path, mount_point.device)) return root;
-  std::ifstream text("/proc/self/mountinfo");
-  for (const auto& [mount_id, mount] : parse_mount_records(text)) {
+  for (const auto& [mount_id, mount] : read_mount_table()) {
     if (mount.device != mount_point.device || mount.root != "/") continue;
     if (FileDescriptor root = open_if_root(mount.mount_point, mount.device)) return root;
   }

@@ -35,6 +35,10 @@ using FileId = std::pair<dev_t, ino_t>;
 FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_path);
 // `text` is the content of /proc/ID/mountinfo. The keys are mount ids.
 std::map<int, MountRecord> parse_mount_records(std::istream& text);
+// Returns the mounts of this process.
+std::map<int, MountRecord> read_mount_table();
+// Returns a descriptor on which poll reports each change of them.
+FileDescriptor open_mount_table();
 // Blocks. Opens the mount's root with O_PATH. Fails with ENODEV if no path leads to it.
 FileDescriptor open_mount_root(const MountPoint& mount_point);
 

@@ -157,13 +157,12 @@ std::optional<SystemCall> parse_system_call(std::string_view text, AcceptedAbi a
   const auto consume_register = [&](std::uint64_t& value) { return consume_number(text, " 0x", 16, value); };
   SystemCall call;
   std::uint64_t stack_pointer = 0;
-  std::uint64_t program_counter = 0;
   if (!consume_number(text, "", 10, call.number) || !std::ranges::all_of(call.arguments, consume_register) ||
-      !consume_register(stack_pointer) || !consume_register(program_counter))
+      !consume_register(stack_pointer) || !consume_register(call.program_counter))
     return std::nullopt;
   call.is_io_uring_worker = stack_pointer == 0;
   const bool may_be_32_bit =
-      !call.is_io_uring_worker && std::max(stack_pointer, program_counter) <= UINT32_MAX;
+      !call.is_io_uring_worker && std::max(stack_pointer, call.program_counter) <= UINT32_MAX;
   if (may_be_32_bit && abi == AcceptedAbi::kNative) return std::nullopt;
   return call;
 }

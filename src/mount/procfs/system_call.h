@@ -18,6 +18,7 @@ struct SystemCall {
   std::array<std::uint64_t, 6> arguments{};
   // Such a thread shows the last call of the thread that started it.
   bool is_io_uring_worker = false;
+  std::uint64_t program_counter = 0;
 
   bool operator==(const SystemCall&) const = default;
   [[nodiscard]] bool is_synchronous_read() const;

@@ -72,6 +72,18 @@ bool has_file_capabilities(pid_t thread_id) {
   return (read_mask(thread_id, "CapEff:") & kCapabilities) == kCapabilities;
 }
 
+// prlimit would need CAP_SYS_RESOURCE for another user's process.
+std::uint64_t read_file_size_limit(pid_t thread_id) {
+  constexpr std::string_view kLabel = "Max file size";
+  std::ifstream limits(make_thread_file_path(thread_id, "limits"));
+  for (std::string line; std::getline(limits, line);) {
+    if (!line.starts_with(kLabel)) continue;
+    std::uint64_t limit = 0;
+    return std::istringstream(line.substr(kLabel.size())) >> limit ? limit : UINT64_MAX;
+  }
+  return 0;
+}
+
 CreatingCall to_creating_call(const std::optional<SystemCall>& call) {
   if (!call || call->is_io_uring_worker) return {};
   const long number = call->number;

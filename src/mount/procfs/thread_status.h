@@ -25,6 +25,8 @@ bool is_uninterruptible(pid_t thread_id);
 // For a thread that a reply has woken. True if it sleeps interruptibly, is stopped or has ended, none of
 // which is possible while it applies attributes. An end is also detected without /proc, except for id 0.
 bool has_applied_reply(pid_t thread_id);
+// Returns RLIMIT_FSIZE, or 0 if the thread is not visible.
+std::uint64_t read_file_size_limit(pid_t thread_id);
 
 struct SystemCall;
 

@@ -9,7 +9,6 @@
 
 #include <array>
 #include <csignal>
-#include <fstream>
 #include <vector>
 
 #include "mount/kernel/node_paths.h"
@@ -18,14 +17,12 @@
 namespace shoal {
 namespace {
 
-constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 constexpr std::size_t kChildStackSize = std::size_t{64} << 10;
 
 bool is_in_mount_table(const FileDescriptor& directory) {
   struct statx status = {};
-  std::ifstream text(kMountTablePath);
   return ::statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0 ||
-         parse_mount_records(text).contains(static_cast<int>(status.stx_mnt_id));
+         read_mount_table().contains(static_cast<int>(status.stx_mnt_id));
 }
 
 // False on a read-only mount point. A bind mount of the same file system can be writable.
@@ -83,7 +80,7 @@ int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id,
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const FileDescriptor close_requests(
       ::open(fmt::format("/proc/self/fd/{}", pipe_read_end_.get()).c_str(), O_RDONLY | O_CLOEXEC));
-  const FileDescriptor mount_table(::open(kMountTablePath, O_RDONLY | O_CLOEXEC));
+  const FileDescriptor mount_table = open_mount_table();
   if (!close_requests || !mount_table) return errno;
   const FileDescriptor directory = open_directory(mount_point, predecessor);
   if (!directory) return errno;

@@ -2,15 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <glob.h>
 #include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <memory>
-#include <span>
 #include <utility>
 
+#include "mount/procfs/process_scan.h"
 #include "mount/procfs/system_call.h"
 
 namespace shoal {
@@ -25,13 +24,10 @@ using DescriptorPaths = std::map<InodeId, std::filesystem::path>;
 
 // Blocks. Sets the paths of those files for which it finds a descriptor.
 void find_descriptors(dev_t device, DescriptorPaths& paths) {
-  glob_t matches = {};
-  ::glob("/proc/[0-9]*/fd/*", GLOB_NOSORT, nullptr, &matches);
-  for (const char* match : std::span(matches.gl_pathv, matches.gl_pathc)) {
-    const auto [found_device, inode_id] = get_file_id(AT_FDCWD, match);
-    if (found_device == device && paths.contains(inode_id)) paths[inode_id] = match;
+  for (const std::filesystem::path& link : list_descriptor_paths()) {
+    const auto [found_device, inode_id] = get_file_id(AT_FDCWD, link);
+    if (found_device == device && paths.contains(inode_id)) paths[inode_id] = link;
   }
-  ::globfree(&matches);
 }
 
 bool is_sleeping_in_removexattr(pid_t thread_id) {

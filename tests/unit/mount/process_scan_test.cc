@@ -1,4 +1,4 @@
-#include "mount/dentries/directory_uses.h"
+#include "mount/procfs/process_scan.h"
 
 #include <gmock/gmock.h>
 #include <sys/sysmacros.h>
@@ -8,7 +8,7 @@
 namespace shoal {
 namespace {
 
-TEST(DirectoryUses, MountPointsAreRelativeToTheRootOfTheVolume) {
+TEST(ProcessScan, MountPointsAreRelativeToTheRootOfTheVolume) {
   std::istringstream text(R"(1 1 8:1 / / rw - ext4 /dev/sda1 rw
 20 1 0:50 / /mnt/shoal rw - fuse.shoal client.toml rw
 21 20 0:60 / /mnt/shoal/job\040a/scratch rw - tmpfs tmpfs rw

@@ -1,0 +1,125 @@
+#include "mount/procfs/process_scan.h"
+
+#include <fcntl.h>
+#include <glob.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cctype>
+#include <fstream>
+#include <set>
+
+#include "mount/procfs/mount_point.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+using std::filesystem::path;
+
+std::vector<path> expand_pattern(const char* pattern) {
+  glob_t matches = {};
+  ::glob(pattern, GLOB_NOSORT | GLOB_BRACE, nullptr, &matches);
+  std::vector<path> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
+  ::globfree(&matches);
+  return paths;
+}
+
+// Sends no request to a file system. Returns zeros on failure.
+struct statx read_cached_status(const path& file_path) {
+  struct statx status = {};
+  ::statx(AT_FDCWD, file_path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status);
+  return status;
+}
+
+// A thread has its own after unshare(CLONE_FS), and a process has none after its main thread's exit.
+void add_thread_directories(const path& process_path, dev_t device, std::vector<ino_t>& inode_ids) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process_path / "task", error), end; thread != end;
+       thread.increment(error)) {
+    if (thread->path().filename() == process_path.filename()) continue;
+    const auto [directory_device, inode_id] = get_file_id(AT_FDCWD, thread->path() / "cwd");
+    if (directory_device == device) inode_ids.push_back(inode_id);
+  }
+}
+
+std::vector<path> list_mount_points(const std::map<int, MountRecord>& mounts, dev_t device) {
+  std::vector<path> mount_points;
+  for (const auto& [mount_id, mount] : mounts) {
+    const auto parent = mounts.find(mount.parent_id);
+    if (parent == mounts.end() || parent->second.device != device) continue;
+    const path relative_path = path(mount.mount_point).lexically_relative(parent->second.mount_point);
+    mount_points.push_back((parent->second.root / relative_path).lexically_normal().relative_path());
+  }
+  return mount_points;
+}
+
+}  // namespace
+
+ProcessUses scan_processes(dev_t device, bool includes_threads) {
+  const std::uint64_t init_mount_id = read_cached_status("/proc/1/root").stx_mnt_id;
+  ProcessUses uses;
+  // A process sees only the mounts of its namespace that are below its root.
+  std::set<std::pair<FileId, FileId>> views;
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    if (std::isdigit(process->path().filename().native().front()) == 0) continue;
+    if (includes_threads) add_thread_directories(process->path(), device, uses.thread_directories);
+    const struct statx directory = read_cached_status(process->path() / "cwd");
+    const dev_t directory_device = makedev(directory.stx_dev_major, directory.stx_dev_minor);
+    if (directory_device == device) uses.working_directories.push_back(directory.stx_ino);
+    // A mount belongs to one namespace, so such a process sees no more than process 1.
+    if (init_mount_id != 0 && directory.stx_mnt_id == init_mount_id && process->path().filename() != "1")
+      continue;
+    // The view of a process that the mount may not inspect is unknown, but its mountinfo is readable.
+    if (directory_device != 0 && !views
+                                      .emplace(get_file_id(AT_FDCWD, process->path() / "ns/mnt"),
+                                               get_file_id(AT_FDCWD, process->path() / "root"))
+                                      .second)
+      continue;
+    std::ifstream text(process->path() / "mountinfo");
+    const std::map<int, MountRecord> mounts = parse_mount_records(text);
+    std::ranges::move(list_mount_points(mounts, device), std::back_inserter(uses.mount_points));
+    for (const auto& [mount_id, mount] : mounts) {
+      if (mount.device == device)
+        uses.own_mounts.try_emplace(mount_id, mount.root, process->path() / ("root" + mount.mount_point));
+    }
+  }
+  return uses;
+}
+
+std::vector<path> list_process_paths(dev_t device) {
+  // A namespace's mount points are reached through its first process, and any other can exit meanwhile.
+  const std::vector<path> links = expand_pattern("/proc/{self/root,[0-9]*/{root,cwd,fd/*}}");
+  std::vector<path> paths;
+  std::set<FileId> namespaces;
+  for (const path& link : links) {
+    if (get_file_id(AT_FDCWD, link).first == device) paths.push_back(link);
+    if (link.filename() != "root" ||
+        !namespaces.insert(get_file_id(AT_FDCWD, link.parent_path() / "ns/mnt")).second)
+      continue;
+    std::ifstream text(link.parent_path() / "mountinfo");
+    for (const auto& [mount_id, mount] : parse_mount_records(text)) {
+      if (mount.device == device) paths.emplace_back(link.string() + mount.mount_point);
+    }
+  }
+  return paths;
+}
+
+std::vector<path> list_descriptor_paths() { return expand_pattern("/proc/[0-9]*/fd/*"); }
+
+std::vector<path> parse_mount_points(std::istream& text, dev_t device) {
+  return list_mount_points(parse_mount_records(text), device);
+}
+
+bool has_visible_mounts(pid_t thread_id, uid_t uid) {
+  static const uid_t kOwnUid = ::geteuid();
+  return is_visible_in_proc(thread_id) &&
+         (kOwnUid == 0 || kOwnUid == uid ||
+          ::access(make_thread_file_path(thread_id, "mountinfo").c_str(), R_OK) == 0);
+}
+
+}  // namespace shoal
