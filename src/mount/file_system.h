@@ -156,6 +156,9 @@ class FileSystem {
   Task<Status> check_node_access(const Caller& caller, NodeId node_id, int access_mask);
   // Repeats the permission check that has sent a GETATTR, if no further request would follow it.
   Task<Status> check_squashed_call(const Request& request, NodeId node_id);
+  // For a caller from whom an unmapped group withholds a right to `inode`. Fails unless `call` cannot use it.
+  Task<Status> check_unmapped_member(const Request& request, Attributes inode,
+                                     std::optional<SystemCall> call);
   Task<Result<posix::Name>> make_name(NodeLocation location);
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
@@ -178,7 +181,7 @@ class FileSystem {
   Task<bool> update_directory_path(const Request& request, NodeId node_id, const Attributes& attributes);
   // Returns 0 for a file of another file system.
   InodeId to_inode_id(const FileId& file_id);
-  // False if the GETATTR is a permission check, and if the caller's system call is not known.
+  // False only if the GETATTR is known to be a permission check.
   Task<bool> may_be_stat_target(const Request& request, InodeId directory_id);
   // As Client::get_attributes, with exact times for the target of a stat.
   Task<Result<Attributes>> fetch_required_attributes(const Request& request, InodeId inode_id);

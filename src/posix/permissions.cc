@@ -92,6 +92,16 @@ Status check_access(const Caller& caller, const Attributes& inode, int access_ma
   return has_access(caller, inode, access_mask) ? Status() : Status(ErrorCode::kAccessDenied);
 }
 
+int get_access_withheld_by_unmapped_group(const Caller& caller, const Attributes& inode) {
+  int withheld_mask = 0;
+  for (const int access_mask : {R_OK, X_OK}) {
+    if (is_denied_to_unmapped_group(caller, inode, access_mask) &&
+        is_granted_to_user(caller, inode, access_mask))
+      withheld_mask |= access_mask;
+  }
+  return withheld_mask;
+}
+
 bool is_restricted_by_sticky_bit(const Caller& caller, const Attributes& directory) {
   return (directory.mode & S_ISVTX) != 0 && !caller.is_owner_or_root(directory);
 }

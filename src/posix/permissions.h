@@ -15,6 +15,9 @@ namespace shoal {
 
 // `access_mask` is a combination of R_OK, W_OK and X_OK.
 Status check_access(const Caller& caller, const Attributes& inode, int access_mask);
+// Returns those of R_OK and X_OK that a kernel grants only because it ignores an unmapped owning group. It
+// refuses every write to such an inode.
+int get_access_withheld_by_unmapped_group(const Caller& caller, const Attributes& inode);
 
 // Returns true if `caller` may remove or rename only its own files in `directory`.
 bool is_restricted_by_sticky_bit(const Caller& caller, const Attributes& directory);

@@ -6,6 +6,8 @@
 #include <cerrno>
 
 #include "mount/kernel/node_paths.h"
+#include "mount/procfs/changed_names.h"
+#include "mount/procfs/native_call.h"
 #include "mount/procfs/rename_call.h"
 
 namespace shoal {
@@ -163,10 +165,18 @@ Task<> DirectoryMover::update_path(NodeId node_id, Duration max_age, Duration ti
 
 // The kernel moves no dentry for a caller that holds the rename mutex, and does not repeat a call whose
 // lookup of a new name has failed. A path through a temporary node would miss the mounts below the directory.
-Task<bool> DirectoryMover::needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call) {
-  if (!is_rename(call) && !call.creates_name() &&
-      (!accepts_temporary_node(call) || !restarts_.is_restarted(thread_id, call)))
-    co_return false;
+Task<bool> DirectoryMover::needs_temporary_node(NodeId node_id, std::string name, pid_t thread_id,
+                                                SystemCall call) {
+  if (!accepts_temporary_node(call)) co_return false;
+  if (!restarts_.is_restarted(thread_id, call)) {
+    if (!is_rename(call) && !call.creates_name()) co_return false;
+    // The walk to the parent holds no mutex and is repeated. inotify needs the parent's lasting node.
+    const std::function<int()> match_name = [thread_id, call, name] {
+      return may_change_name(thread_id, call, name) ? 0 : ENOENT;
+    };
+    const int error_number = co_await kernel_.call_on_shared_thread(match_name);
+    if (error_number == ENOENT) co_return false;
+  }
   const DirectoryUses uses = co_await scanner_.scan_uses();
   // Another directory can be moving to a path below this one.
   const auto has_mounts = [&](const auto& item) { return uses.nodes_with_mounts.contains(item.first); };
@@ -209,9 +219,9 @@ Task<Result<NodeId>> DirectoryMover::add_directory(const NodeLocation& location,
     co_return found_id;
   }
   const std::optional<SystemCall> call =
-      co_await find_system_call(loop_, thread_id, RestartDetector::kSystemCallTimeout);
+      co_await find_native_call(loop_, kernel_, thread_id, RestartDetector::kSystemCallTimeout);
   bool is_temporary = false;
-  if (call) is_temporary = co_await needs_temporary_node(node_id, thread_id, *call);
+  if (call) is_temporary = co_await needs_temporary_node(node_id, location.name, thread_id, *call);
   if (is_temporary && nodes_.find_directory(location) != node_id) {
     // If the dentry has just arrived at `location`, the reply drops it.
     request_move(node_id);

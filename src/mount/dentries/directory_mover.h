@@ -129,7 +129,7 @@ class DirectoryMover {
   bool may_have_invisible_mount(NodeId node_id);
   bool may_have_mounts(const DirectoryUses& uses, NodeId node_id);
   // For a LOOKUP that finds the node under a new parent, and whose call would fail if the move failed.
-  Task<bool> needs_temporary_node(NodeId node_id, pid_t thread_id, SystemCall call);
+  Task<bool> needs_temporary_node(NodeId node_id, std::string name, pid_t thread_id, SystemCall call);
   bool may_be_used(const DirectoryUses& uses, NodeId node_id);
   std::string get_name_hint(InodeId directory_id);
 

@@ -9,7 +9,7 @@
 #include "mount/kernel/node_paths.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/id_map.h"
-#include "mount/procfs/system_call.h"
+#include "mount/procfs/native_call.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -130,7 +130,7 @@ void PermissionInstaller::record_caller(NodeId node_id, pid_t thread_id) {
 
 // fstat checks no permission, and reports the reply even if the kernel discards it.
 Task<bool> PermissionInstaller::is_calling_fstat(pid_t thread_id) {
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, 1s);
+  const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, thread_id, 1s);
   if (!call || !call->is_fstat()) co_return false;
   if (call->number == SYS_fstat || call->arguments[1] == 0) co_return true;
   const std::function<int()> check_path = [thread_id, address = call->arguments[1]] {

@@ -4,6 +4,7 @@
 #include "mount/file_system.h"
 #include "mount/procfs/access_call.h"
 #include "mount/procfs/id_map.h"
+#include "mount/procfs/native_call.h"
 
 namespace shoal {
 namespace {
@@ -12,13 +13,33 @@ constexpr Duration kCallDetectionTimeout = 1s;
 
 }  // namespace
 
+Task<Status> FileSystem::check_unmapped_member(const Request& request, Attributes inode,
+                                               std::optional<SystemCall> call) {
+  const int withheld_mask = get_access_withheld_by_unmapped_group(request.get_caller(), inode);
+  if (withheld_mask == 0) co_return {};
+  if (!call || uses_io_uring(*call) || (adds_watch(*call) && (withheld_mask & R_OK) != 0))
+    co_return ErrorCode::kAccessDenied;
+  if (!S_ISDIR(inode.mode) || (withheld_mask & X_OK) == 0) co_return {};
+  // The kernel sends no LOOKUP for "." and "..".
+  std::optional<AccessCall> arguments = parse_stat_call(*call);
+  if (!arguments) arguments = parse_access_call(*call);
+  if (!arguments) co_return ErrorCode::kAccessDenied;
+  const std::function<int()> check_path = [thread_id = request.get_thread_id(), arguments = *arguments] {
+    return has_lookup_after_each_search(thread_id, arguments) ? 0 : EACCES;
+  };
+  const int error_number = co_await kernel_.call_as_application(check_path);
+  co_return error_number == 0 ? Status() : ErrorCode::kAccessDenied;
+}
+
 Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node_id) {
   const Caller& caller = request.get_caller();
   const pid_t thread_id = request.get_thread_id();
   SHOAL_CO_ASSIGN(const Attributes inode, map_missing_node(node_id, co_await get_permissions(node_id)));
   if (!caller.needs_check(inode) && check_access(caller, inode, static_cast<int>(inode.mode & S_IRWXO)))
     co_return {};
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kCallDetectionTimeout);
+  const std::optional<SystemCall> call =
+      co_await find_native_call(loop_, kernel_, thread_id, kCallDetectionTimeout);
+  SHOAL_CO_TRY(co_await check_unmapped_member(request, inode, call));
   if (!call || uses_io_uring(*call)) {
     const bool is_root = request.get_thread().uid == 0;
     co_return check_access(caller, inode, is_root ? get_max_unrequested_access(inode.mode) : 0);

@@ -1,7 +1,7 @@
 // Fetches the attributes for a GETATTR, and verifies the location of a directory's dentry.
 #include "mount/file_system.h"
+#include "mount/procfs/native_call.h"
 #include "mount/procfs/rename_call.h"
-#include "mount/procfs/system_call.h"
 
 namespace shoal {
 namespace {
@@ -43,7 +43,8 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
     co_return std::nullopt;
   }
   const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), timeout);
+  const std::optional<SystemCall> call =
+      co_await find_native_call(loop_, kernel_, request.get_thread_id(), timeout);
   if (!call || !call->only_checks_permissions()) co_return std::nullopt;
   const Result<Attributes> current = co_await get_permissions(node_id);
   last = nodes_.find_attributes(node_id);
@@ -58,7 +59,8 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
 // begins the caller's next path, the kernel's second attempt succeeds.
 Task<Status> FileSystem::check_walk_to_parent(const Request& request, NodeId node_id) {
   if (!lookup_history_.has_left_removed_directory(request.get_thread(), node_id)) co_return {};
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, request.get_thread_id(), 1s);
+  const std::optional<SystemCall> call =
+      co_await find_native_call(loop_, kernel_, request.get_thread_id(), 1s);
   co_return call && call->uses_only_descriptor() ? Status() : ErrorCode::kStaleHandle;
 }
 
@@ -76,7 +78,7 @@ Task<bool> FileSystem::update_directory_path(const Request& request, NodeId node
   if (!is_moving && lookup_history_.has_found_node(thread, node_id) &&
       loop_.now() - node->name_confirmation_time < kMaxWalkStepTime)
     co_return false;
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, thread.thread_id, 1s);
   if (call && call->changes_working_directory()) {
     co_await mover_.update_path(node_id, /*max_age=*/0s, client_.get_router().get_request_timeout());
     co_return true;
@@ -118,7 +120,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   const CallingThread thread = request.get_thread();
   const bool is_renaming = lookup_history_.is_renaming(thread);
   const bool follows_lookup = lookup_history_.may_hold_lock(thread, node_id);
-  const std::optional<SystemCall> call = co_await find_system_call(loop_, thread.thread_id, 1s);
+  const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, thread.thread_id, 1s);
   // The move can need any directory's lock, so only a caller that is known to hold none waits longer.
   Duration timeout = DirectoryMover::kMoveTimeout;
   if (call && !call->may_hold_directory_lock(follows_lookup))

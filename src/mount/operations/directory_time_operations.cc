@@ -1,5 +1,5 @@
-// The exact times of a directory can need every set, so they are fetched only for the target of a stat. The
-// kernel sends the same GETATTR for each directory that a path passes through.
+// The exact times of a directory can need every set, and the kernel sends the GETATTR of a stat for each
+// directory that a path passes through. They are omitted where /proc proves that the caller cannot see them.
 #include <unistd.h>
 
 #include <algorithm>
@@ -7,6 +7,7 @@
 #include "mount/file_system.h"
 #include "mount/procfs/access_call.h"
 #include "mount/procfs/caller_memory.h"
+#include "mount/procfs/native_call.h"
 
 namespace shoal {
 
@@ -19,8 +20,9 @@ InodeId FileSystem::to_inode_id(const FileId& file_id) {
 Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId directory_id) {
   const CallingThread thread = request.get_thread();
   const std::optional<SystemCall> call =
-      co_await find_system_call(loop_, thread.thread_id, client_.get_router().get_request_timeout());
-  const std::optional<AccessCall> stat_call = call ? parse_stat_call(*call) : std::nullopt;
+      co_await find_native_call(loop_, kernel_, thread.thread_id, client_.get_router().get_request_timeout());
+  if (!call || uses_io_uring(*call)) co_return true;
+  const std::optional<AccessCall> stat_call = parse_stat_call(*call);
   if (!stat_call) co_return false;
   if (stat_call->path_address == 0) co_return true;
 
@@ -61,7 +63,11 @@ Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId direct
     return 0;
   };
   co_await kernel_.call_as_application(resolve_target);
-  if (resolution->target != FileId()) co_return to_inode_id(resolution->target) == directory_id;
+  if (resolution->target != FileId()) {
+    // Another file system can be stacked on this one.
+    const InodeId target_id = to_inode_id(resolution->target);
+    co_return target_id == 0 || target_id == directory_id;
+  }
   // A path that fails in or below the directory only passes through it. After any other failure, as by a
   // concurrent rename, the caller may still have reached its target.
   const NodeId searched_id = lookup_history_.find_searched_directory(resolution->resolver);

@@ -1,7 +1,7 @@
 #include "mount/file_system.h"
 #include "mount/kernel/node_paths.h"
+#include "mount/procfs/native_call.h"
 #include "mount/procfs/process_scan.h"
-#include "mount/procfs/system_call.h"
 
 namespace shoal {
 namespace {
@@ -39,7 +39,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     // The kernel removes only a name that it has found. No other call may take the lost inode for an empty
     // one.
     const std::optional<SystemCall> call =
-        co_await find_system_call(loop_, thread.thread_id, kSystemCallTimeout);
+        co_await find_native_call(loop_, kernel_, thread.thread_id, kSystemCallTimeout);
     if (call && call->removes_name())
       resolved = co_await client_.resolve_dangling_name(to_location(location));
   }

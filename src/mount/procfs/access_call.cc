@@ -6,6 +6,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/thread_status.h"
 
@@ -50,14 +52,14 @@ std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
 }
 
 FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
-                           int flags) {
+                           int flags, std::uint64_t resolve_flags) {
   std::string start_name =
       directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
-  open_how how{.flags = O_PATH | O_CLOEXEC};
+  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = resolve_flags};
   if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
   if (path.is_absolute()) {
     start_name = "root";
-    how.resolve = RESOLVE_IN_ROOT;
+    how.resolve |= RESOLVE_IN_ROOT;
   }
   const FileDescriptor start(
       ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
@@ -75,6 +77,18 @@ FileId find_access_target(pid_t thread_id, const AccessCall& call) {
   const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
   if (!path) return {};
   return resolve_caller_path(thread_id, call.directory_descriptor, *path, call.flags);
+}
+
+bool has_lookup_after_each_search(pid_t thread_id, const AccessCall& call) {
+  if (call.path_address == 0) return true;
+  const std::optional<std::filesystem::path> path = read_caller_path(thread_id, call.path_address);
+  return path && get_last_name(*path) != "." && std::ranges::count(*path, "..") == 0 &&
+         resolve_caller_path(thread_id, call.directory_descriptor, *path, call.flags, RESOLVE_NO_SYMLINKS) !=
+             FileId();
+}
+
+bool adds_watch(const SystemCall& call) {
+  return call.number == SYS_inotify_add_watch || call.number == SYS_fanotify_mark;
 }
 
 bool uses_io_uring(const SystemCall& call) {

@@ -21,9 +21,13 @@ std::optional<AccessCall> parse_access_call(const SystemCall& call);
 std::optional<AccessCall> parse_stat_call(const SystemCall& call);
 // These resolve a path as the caller does, and so block. They return zeros on failure.
 FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
-                           int flags);
+                           int flags, std::uint64_t resolve_flags = 0);
 FileId find_access_target(pid_t thread_id, const AccessCall& call);
+// Blocks. True if the call's path resolves, and has no symbolic link, no ".." and no final ".".
+bool has_lookup_after_each_search(pid_t thread_id, const AccessCall& call);
 
+// True for inotify_add_watch and fanotify_mark, which need read permission.
+bool adds_watch(const SystemCall& call);
 // Such a call can perform any operation.
 bool uses_io_uring(const SystemCall& call);
 // Returns the permissions that `call` needs on every inode of the type in `mode` that it checks.

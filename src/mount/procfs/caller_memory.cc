@@ -25,6 +25,10 @@ std::optional<std::filesystem::path> read_caller_path(pid_t thread_id, std::uint
   return text.data();
 }
 
+std::filesystem::path get_last_name(const std::filesystem::path& path) {
+  return (path.has_filename() ? path : path.parent_path()).filename();
+}
+
 std::vector<CallerBuffer> list_caller_buffers(pid_t thread_id, const SystemCall& call) {
   if (call.has_single_buffer()) return {{call.arguments[1], call.arguments[2]}};
   std::vector<iovec> parts(std::min<std::uint64_t>(call.arguments[2], IOV_MAX));

@@ -22,6 +22,8 @@ struct CallerBuffer {
 // Returns the number of copied bytes. The copy ends at the first unmapped page.
 std::size_t read_caller_memory(pid_t thread_id, std::uint64_t address, std::span<std::byte> destination);
 std::optional<std::filesystem::path> read_caller_path(pid_t thread_id, std::uint64_t address);
+// Ignores trailing slashes.
+std::filesystem::path get_last_name(const std::filesystem::path& path);
 // For read, write and their positional and vectored variants.
 std::vector<CallerBuffer> list_caller_buffers(pid_t thread_id, const SystemCall& call);
 
