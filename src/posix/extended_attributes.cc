@@ -67,11 +67,12 @@ Task<Result<std::string>> list_extended_attributes(Client& client, InodeId inode
   SHOAL_CO_ASSIGN(const auto attributes, co_await client.get_extended_attributes(inode_id));
   SHOAL_CO_ASSIGN(const Attributes inode, co_await client.get_permissions(inode_id));
   std::string names;
-  if (!inode.access_acl.empty()) names.append(kAccessAclName).push_back('\0');
-  if (!inode.default_acl.empty()) names.append(kDefaultAclName).push_back('\0');
   for (const auto& [name, value] : attributes) {
     if (name.starts_with(kUserPrefix) && check_attribute_name(name)) names.append(name).push_back('\0');
   }
+  // Programs copy attributes in this order, and an ACL can remove the permission to set the others.
+  if (!inode.access_acl.empty()) names.append(kAccessAclName).push_back('\0');
+  if (!inode.default_acl.empty()) names.append(kDefaultAclName).push_back('\0');
   co_return names;
 }
 
