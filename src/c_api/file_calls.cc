@@ -8,7 +8,8 @@
 namespace shoal::c_api {
 namespace {
 
-constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC;
+constexpr int kSupportedOpenFlags =
+    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC | O_NOATIME;
 
 Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(handle.inode.inode_id));
@@ -41,6 +42,7 @@ extern "C" ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, of
       SHOAL_CO_ASSIGN(const std::size_t size,
                       co_await read_into_buffer(*file->file, offset, {static_cast<char*>(buffer), length}));
       SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(file->inode.inode_id));
+      if ((file->flags & O_NOATIME) == 0) volume.record_read(file->inode);
       co_return size;
     });
   });

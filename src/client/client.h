@@ -108,6 +108,8 @@ class Client {
   Task<Result<std::vector<std::optional<Attributes>>>> get_many_attributes(std::vector<InodeId> inode_ids);
   Task<Result<Attributes>> set_attributes(InodeId inode_id, AttributeChanges changes);
   Task<Result<std::string>> read_symlink(InodeId inode_id);
+  // Advances the access time in the background if it is a day old. No other call does that.
+  void record_read(InodeId inode_id, std::int64_t known_access_time);
 
   // Fails with kExists if the name exists.
   Task<Result<Attributes>> create(Location location, NewFile file);

@@ -84,7 +84,12 @@ Task<Result<Attributes>> set_modification_time(Client& client, Session& session,
 
 }  // namespace
 
+void Client::record_read(InodeId inode_id, std::int64_t known_access_time) {
+  session_->access_times.record_read(inode_id, known_access_time);
+}
+
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
+  if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
   if (!changes.size) {

@@ -95,7 +95,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
       .link_count = attributes.link_count(),
       .size = attributes.size(),
       .hole_size = attributes.has_writable_pages() ? 0 : attributes.size() - get_stored_size(attributes),
-      .access_time = attributes.access_time(),
+      .access_time = access_times.merge_access_time(attributes),
       .modification_time = attributes.modification_time(),
       .change_time = attributes.change_time(),
       .device = attributes.device(),

@@ -13,6 +13,7 @@
 
 #include "base/common/generation_cache.h"
 #include "base/runtime/async.h"
+#include "client/access_time_updater.h"
 #include "client/cache/content_cache.h"
 #include "client/cache/file_watches.h"
 #include "client/cache/lease_cache.h"
@@ -75,7 +76,9 @@ class Session {
   void start_cleanup(Task<> task) { cleanup_tasks_.spawn(std::move(task)); }
   // For work that a disconnect need not wait for.
   void start_prefetch(Task<> task) { renewal_tasks_.spawn(std::move(task)); }
-  [[nodiscard]] bool has_pending_cleanup() const { return !cleanup_tasks_.empty(); }
+  [[nodiscard]] bool has_pending_cleanup() const {
+    return !cleanup_tasks_.empty() || access_times.has_requests_in_flight();
+  }
 
   const std::uint64_t id;
   VolumeLayout layout;
@@ -89,6 +92,7 @@ class Session {
   DirectoryContents directories;
   ShortLeaseCache short_leases{router, id, directories};
   ContentCache content;
+  AccessTimeUpdater access_times{router};
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
   FileWatches watches{*this};
   DirectoryMoveListener* move_listener = nullptr;

@@ -27,6 +27,7 @@ struct Caller {
   std::optional<bool> keeps_privilege_bits;
   std::uint32_t umask = 0;
   bool is_read_only = false;
+  bool keeps_access_times = false;
   CheckScope check_scope = CheckScope::kAllInodes;
 
   [[nodiscard]] bool is_root() const { return uid == 0 && (!has_capabilities || has_capabilities()); }

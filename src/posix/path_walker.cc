@@ -4,6 +4,8 @@
 
 #include <climits>
 
+#include "posix/access_time.h"
+
 namespace shoal::posix {
 namespace {
 
@@ -33,9 +35,10 @@ Status PathWalker::push_components(std::string_view path) {
   return {};
 }
 
-Task<Status> PathWalker::push_link_target(InodeId inode_id) {
+Task<Status> PathWalker::push_link_target(const Attributes& link) {
   if (++followed_link_count_ > kMaxFollowedLinkCount) co_return ErrorCode::kSymlinkLoop;
-  SHOAL_CO_ASSIGN(const std::string target, map_missing_inode(co_await client_.read_symlink(inode_id)));
+  SHOAL_CO_ASSIGN(const std::string target, map_missing_inode(co_await client_.read_symlink(link.inode_id)));
+  record_read(client_, caller_, link);
   co_return push_components(target);
 }
 
@@ -60,7 +63,7 @@ Task<Status> PathWalker::resolve_components() {
 Task<Status> PathWalker::enter_directory(std::string name) {
   SHOAL_CO_ASSIGN(const Resolved resolved,
                   co_await client_.resolve({get_directory().inode_id, std::move(name)}));
-  if (S_ISLNK(resolved.attributes.mode)) co_return co_await push_link_target(resolved.attributes.inode_id);
+  if (S_ISLNK(resolved.attributes.mode)) co_return co_await push_link_target(resolved.attributes);
   if (!S_ISDIR(resolved.attributes.mode)) co_return ErrorCode::kNotDirectory;
   directories_.push_back(resolved.attributes);
   co_return {};
@@ -75,7 +78,7 @@ Task<Result<std::optional<Attributes>>> PathWalker::find_inode(LastSymlink last_
       if (has_trailing_slash_ && !S_ISDIR(inode->mode)) co_return ErrorCode::kNotDirectory;
       co_return std::optional(*inode);
     }
-    SHOAL_CO_TRY(co_await push_link_target(inode->inode_id));
+    SHOAL_CO_TRY(co_await push_link_target(*inode));
     SHOAL_CO_TRY(co_await resolve_components());
   }
   SHOAL_CO_ASSIGN(const Attributes directory,

@@ -37,7 +37,7 @@ class PathWalker {
 
   // Makes `path` the next part to resolve.
   Status push_components(std::string_view path);
-  Task<Status> push_link_target(InodeId inode_id);
+  Task<Status> push_link_target(const Attributes& link);
   // Resolves the pending components, and leaves the last in name_.
   Task<Status> resolve_components();
   Task<Status> enter_directory(std::string name);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "posix/access_time.h"
 #include "posix/attribute_changes.h"
 
 namespace shoal::posix {
@@ -36,6 +37,7 @@ Task<Result<Attributes>> Volume::get_status(std::string_view path, LastSymlink l
 
 Task<Result<std::string>> Volume::read_symlink(std::string_view path) {
   SHOAL_CO_ASSIGN(const Attributes inode, co_await get_attributes(path, LastSymlink::kNoFollow));
+  if (S_ISLNK(inode.mode)) record_read(inode);
   co_return map_missing_inode(co_await client_.read_symlink(inode.inode_id));
 }
 
@@ -43,8 +45,11 @@ Task<Result<std::unique_ptr<DirectoryStream>>> Volume::open_directory(std::strin
   SHOAL_CO_ASSIGN(const Attributes inode, co_await get_attributes(path, LastSymlink::kFollow));
   if (!S_ISDIR(inode.mode)) co_return ErrorCode::kNotDirectory;
   SHOAL_CO_TRY(check_access(inode, R_OK));
+  record_read(inode);
   co_return client_.open_directory(inode.inode_id);
 }
+
+void Volume::record_read(const Attributes& inode) { posix::record_read(client_, caller_, inode); }
 
 Task<Result<Attributes>> Volume::prepare_open(std::string_view path, int flags, std::uint32_t mode) {
   const NewFile new_file{.mode = S_IFREG | (mode & ALLPERMS)};

@@ -17,6 +17,7 @@ class Volume {
   Task<Result<Attributes>> get_status(std::string_view path, LastSymlink last_symlink);
   Task<Result<std::string>> read_symlink(std::string_view path);
   Task<Result<std::unique_ptr<DirectoryStream>>> open_directory(std::string_view path);
+  void record_read(const Attributes& inode);
 
   // Finds, creates or truncates a regular file as the `flags` of open(2) specify.
   Task<Result<Attributes>> prepare_open(std::string_view path, int flags, std::uint32_t mode);

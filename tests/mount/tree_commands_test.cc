@@ -121,13 +121,19 @@ class TreeCommandsTest : public PermissionsTest {
 
 TEST_F(TreeCommandsTest, CopyPreservesEverythingInEachDirection) {
   create_varied_tree(source_);
+  // The next copy reads the tree, which advances its access times.
+  const auto expect_old_access_times = [](const path& copy) {
+    for (const char* name : {"large", "a/b/c/1", "a"})
+      EXPECT_EQ(get_status(copy / name).st_atim.tv_sec, kOldTimes[0].tv_sec) << copy / name;
+  };
   ASSERT_THAT(run_with_config({"cp", source_, "shoal:/imported"}), Succeeds());
+  expect_old_access_times(first_ / "imported");
   ASSERT_THAT(run_shoal({"cp", first_ / "imported", second_ / "copy"}), Succeeds());
+  expect_old_access_times(first_ / "copy");
   ASSERT_THAT(run_shoal({"cp", first_ / "copy/", exported_}), Succeeds());
+  expect_old_access_times(exported_);
   for (const path& copy : {first_ / "imported", first_ / "copy", exported_}) {
     SCOPED_TRACE(copy);
-    for (const char* name : {"large", "a/b/c/1", "a"})
-      EXPECT_EQ(get_status(copy / name).st_atim.tv_sec, kOldTimes[0].tv_sec) << name;
     EXPECT_EQ(describe_tree(copy), describe_tree(source_));
     EXPECT_LT(get_status(copy / "sparse").st_blocks * 512, kMiB);
   }

@@ -7,6 +7,7 @@ namespace shoal {
 std::span<const Operation* const> list_operations() {
   static constexpr std::array kOperations{
       &kAcknowledgeRecallOperation,
+      &kAdvanceAccessTimeOperation,
       &kAnnounceMoveOperation,
       &kAppendOperation,
       &kChangePageLeaseOperation,

@@ -6,6 +6,7 @@
 namespace shoal {
 
 extern const Operation kAcknowledgeRecallOperation;
+extern const Operation kAdvanceAccessTimeOperation;
 extern const Operation kAnnounceMoveOperation;
 extern const Operation kAppendOperation;
 extern const Operation kChangePageLeaseOperation;

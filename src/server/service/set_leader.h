@@ -70,6 +70,7 @@ class SetLeader {
   StripeGate stripe_gate{context, open_writes};
   AppendBatcher appends{context, proposer, stripe_gate, pending_appends};
   ReplacementBatcher replacements{context, proposer};
+  RecordQueues access_time_updates{context.loop};
   FileWatchManager file_watches;
   PageLeaseManager page_leases;
   ClientManager clients;

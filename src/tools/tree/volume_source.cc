@@ -1,3 +1,4 @@
+#include "posix/access_time.h"
 #include "posix/acl.h"
 #include "posix/extended_attributes.h"
 #include "posix/permissions.h"
@@ -68,6 +69,7 @@ Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const
     std::erase_if(metadata.extended_attributes,
                   [](const auto& attribute) { return !posix::check_attribute_name(attribute.first); });
   }
+  posix::record_read(client, caller, inode);
   co_return std::move(metadata);
 }
 

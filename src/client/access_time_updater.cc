@@ -1,0 +1,91 @@
+#include "client/access_time_updater.h"
+
+#include <algorithm>
+
+#include "protocol/access_time_rules.h"
+#include "protocol/inode_version.h"
+
+namespace shoal {
+namespace {
+
+constexpr std::size_t kResultCacheSize = 4096;
+constexpr std::size_t kMaxPendingUpdateCount = 65536;
+constexpr std::uint64_t kMaxRequestsPerSet = 256;
+constexpr Duration kRetryInterval = 10s;
+
+}  // namespace
+
+AccessTimeUpdater::AccessTimeUpdater(Router& router)
+    : router_(router), results_(kResultCacheSize), request_finished_(router.get_loop()) {}
+
+bool AccessTimeUpdater::is_expired(std::int64_t access_time) const {
+  return is_access_time_expired(access_time,
+                                static_cast<std::int64_t>(router_.get_loop().get_wall_time_ns()));
+}
+
+void AccessTimeUpdater::record_read(InodeId inode_id, std::int64_t known_access_time) {
+  if (const UpdateResult* result = results_.find(inode_id)) {
+    if (router_.get_loop().now() < result->retry_time) return;
+    known_access_time = result->access_time;
+  }
+  if (!is_expired(known_access_time) || pending_updates_.size() == kMaxPendingUpdateCount) return;
+  const auto [entry, is_new] = pending_updates_.try_emplace(inode_id);
+  PendingUpdate& update = entry->second;
+  update.is_cancelled = false;
+  update.message.set_inode_id(inode_id);
+  update.message.set_known_access_time(known_access_time);
+  update.message.set_read_at(router_.get_clock());
+  if (is_new) tasks_.spawn(run_update(inode_id));
+}
+
+std::int64_t AccessTimeUpdater::merge_access_time(const pb::Attributes& attributes) {
+  UpdateResult* result = results_.find(attributes.inode_id());
+  const Timestamp version = get_inode_version(attributes);
+  if (result == nullptr || version < result->version) return attributes.access_time();
+  if (version > result->version) *result = {.access_time = attributes.access_time(), .version = version};
+  return result->access_time = std::max(result->access_time, attributes.access_time());
+}
+
+Task<> AccessTimeUpdater::cancel_update(InodeId inode_id) {
+  while (pending_updates_.contains(inode_id)) {
+    PendingUpdate& update = pending_updates_.at(inode_id);
+    update.is_cancelled = true;
+    if (!update.is_in_flight) break;
+    co_await request_finished_.wait();
+  }
+}
+
+Task<> AccessTimeUpdater::run_update(InodeId inode_id) {
+  EventLoop& loop = router_.get_loop();
+  const SetId set_id = router_.find_owner(get_slot(inode_id));
+  Semaphore& limit = request_limits_.try_emplace(set_id, loop, kMaxRequestsPerSet).first->second;
+  const Semaphore::Permit permit = co_await limit.acquire_permit();
+  PendingUpdate& update = pending_updates_.at(inode_id);
+  while (!update.is_cancelled) {
+    const ErrorCode code = co_await send_update(update);
+    if (code != ErrorCode::kNoSpace && code != ErrorCode::kTimeout) break;
+    co_await sleep_for(loop, kRetryInterval);
+  }
+  pending_updates_.erase(inode_id);
+}
+
+Task<ErrorCode> AccessTimeUpdater::send_update(PendingUpdate& update) {
+  const InodeId inode_id = update.message.inode_id();
+  pb::SetRequest request;
+  *request.mutable_advance_access_time() = update.message;
+  update.is_in_flight = true;
+  ++request_count_;
+  const SetReply reply = co_await router_.call_slot(get_slot(inode_id), std::move(request));
+  --request_count_;
+  update.is_in_flight = false;
+  request_finished_.notify_all();
+  if (reply.get_status()) {
+    const pb::Attributes& attributes = reply.response.outcome().attributes();
+    results_[inode_id] = {.access_time = attributes.access_time(),
+                          .version = get_inode_version(attributes),
+                          .retry_time = router_.get_loop().now() + kRetryInterval};
+  }
+  co_return reply.get_code();
+}
+
+}  // namespace shoal

@@ -1,0 +1,71 @@
+// Sets an expired access time to the current time, after a client has read the inode.
+// It changes neither the change time nor the version, so it recalls no lease and notifies no watcher.
+#include "protocol/access_time_rules.h"
+#include "protocol/inode_version.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/namespace/inodes.h"
+#include "state/namespace/logical_clock.h"
+
+namespace shoal {
+namespace {
+
+bool needs_update(const pb::Attributes& attributes, const pb::AdvanceAccessTime& update,
+                  std::int64_t current_time) {
+  const bool may_be_set_after_read = attributes.access_time() != update.known_access_time() &&
+                                     get_inode_version(attributes) > update.read_at();
+  return !may_be_set_after_read && is_access_time_expired(attributes.access_time(), current_time);
+}
+
+Slot get_request_slot(const pb::SetRequest& request) {
+  return get_slot(request.advance_access_time().inode_id());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  reads.add_inode(request.advance_access_time().inode_id());
+}
+
+Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  SHOAL_ASSIGN(pb::Inode inode, get_inode(context.state, request.advance_access_time().inode_id()));
+  const std::int64_t current_time = to_file_time(context.state.get_counters(), context.state.get_clock());
+  if (needs_update(inode.attributes(), request.advance_access_time(), current_time)) {
+    inode.mutable_attributes()->set_access_time(current_time);
+    put_inode(context.state, inode);
+  }
+  *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
+  return {};
+}
+
+// The requests for one inode run serially, so only the first of them is logged.
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  LeaderContext& context = leader.context;
+  const pb::AdvanceAccessTime& update = call.request.advance_access_time();
+  RecordQueues::Ticket ticket(leader.access_time_updates);
+  ticket.join_queue(make_inode_key(update.inode_id()), context.get_priority(call.request));
+  if (ticket.is_waiting()) {
+    const bool has_turn = co_await ticket.wait_for_turn(kMaxQueueWait);
+    if (!has_turn) co_return ErrorCode::kUnavailable;
+  }
+  SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
+  SHOAL_CO_ASSIGN(pb::Inode inode, get_inode(context.state, update.inode_id()));
+  if (!needs_update(inode.attributes(), update, static_cast<std::int64_t>(context.loop.get_wall_time_ns()))) {
+    *call.reply.response.mutable_outcome()->mutable_attributes() = std::move(*inode.mutable_attributes());
+    co_return {};
+  }
+  // Reads must not consume the reserve that removals need.
+  if (context.log.get_space().writable_bytes < 0) co_return ErrorCode::kNoSpace;
+  co_return co_await serve_proposal(leader, call);
+}
+
+}  // namespace
+
+constinit const Operation kAdvanceAccessTimeOperation{
+    .operation_case = pb::SetRequest::kAdvanceAccessTime,
+    .roles = kWriterRoles,
+    .get_slot = get_request_slot,
+    .add_reads = add_reads,
+    .apply = apply_request,
+    .serve = serve_request,
+};
+
+}  // namespace shoal
