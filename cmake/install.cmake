@@ -7,6 +7,8 @@ install(FILES ${PROJECT_BINARY_DIR}/shoal.pc DESTINATION lib/pkgconfig)
 install(PROGRAMS packaging/mount.shoal DESTINATION sbin)
 # A remount without an fstab line takes the type from the kernel.
 install(PROGRAMS packaging/mount.shoal DESTINATION sbin RENAME mount.fuse.shoal)
+install(PROGRAMS packaging/mount.shoal DESTINATION sbin RENAME mount.fuseblk.shoal)
+install(PROGRAMS packaging/configure-updatedb DESTINATION share/shoal)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME shoal.conf)
 install(FILES packaging/tmpfiles.conf DESTINATION lib/tmpfiles.d RENAME shoal.conf)

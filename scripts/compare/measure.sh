@@ -107,7 +107,7 @@ BENCH=$(realpath "$SHOAL")
 source "$REPOSITORY_ROOT/scripts/compare/$system.sh"
 
 # This namespace's private copies of the host's mounts would keep their daemons running after an unmount.
-umount --all --types fuse.shoal --lazy --no-canonicalize
+umount --all --types fuse.shoal,fuseblk.shoal --lazy --no-canonicalize
 ip link set lo up
 ip address add "$SERVER_ADDRESS/32" dev lo
 create_work_directory

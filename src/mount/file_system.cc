@@ -54,7 +54,9 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
 
 void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   nodes_.forget_node(node_id, lookup_count);
-  if (nodes_.find_state(node_id) == nullptr) files_.forget_inode(node_id);
+  if (nodes_.find_state(node_id) != nullptr) return;
+  files_.forget_inode(node_id);
+  accesses_.forget_node(node_id);
 }
 
 Task<> FileSystem::revoke_writable_pages() {

@@ -13,6 +13,7 @@
 
 #include "base/runtime/async.h"
 #include "client/client.h"
+#include "mount/access_recorder.h"
 #include "mount/dentries/anonymous_lookups.h"
 #include "mount/dentries/directory_mover.h"
 #include "mount/dentries/link_count_guard.h"
@@ -40,6 +41,7 @@ struct FileSystemOptions {
   // their reads and unaligned writes are then not atomic. Turn it on for shared mappings before Linux 6.6
   // (journal/page-cache.md).
   bool uses_page_cache = false;
+  AccessTimeOptions access_times;
 };
 
 class FileSystem {
@@ -107,7 +109,7 @@ class FileSystem {
   Task<Status> release_lock(Request& request, std::uint64_t handle_id, pb::FileLock range);
 
   // Directories.
-  Task<Status> open_directory(Request& request, NodeId node_id);
+  Task<Status> open_directory(Request& request, NodeId node_id, int flags);
   Task<Status> read_directory(Request& request, std::uint64_t handle_id, std::uint64_t offset,
                               std::size_t max_size);
   Task<Status> release_directory(Request& request, std::uint64_t handle_id);
@@ -219,12 +221,14 @@ class FileSystem {
 
   Task<Status> write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id);
   Task<Status> save_all_writes();
+  Task<Status> sync_file_system(Request& request);
 
   EventLoop& loop_;
   Client& client_;
   KernelCaller& kernel_;
   FileSystemOptions options_;
   NodeTable nodes_;
+  AccessRecorder accesses_{loop_, client_, kernel_, nodes_, options_.access_times};
   LookupHistory lookup_history_;
   AnonymousLookups anonymous_lookups_{loop_, client_, kernel_, nodes_};
   OwnRequestClock own_request_clock_;

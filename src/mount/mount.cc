@@ -130,12 +130,15 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
   KernelSession session(loop, kernel, watchdog);
   if (metrics) session.set_request_timer(timer);
-  FileSystem file_system(loop, client, kernel, watchdog,
-                         {.squashes_root = squashes_root, .uses_page_cache = options.uses_page_cache});
+  FileSystem file_system(
+      loop, client, kernel, watchdog,
+      {.squashes_root = squashes_root,
+       .uses_page_cache = options.uses_page_cache,
+       .access_times = {.is_enabled = options.updates_access_times && !options.is_read_only,
+                        .includes_directories = options.updates_directory_access_times}});
   Shutdown shutdown(loop, file_system);
   loop.set_termination_handler([&] { shutdown.start_termination(session); });
-  Status status =
-      co_await session.mount_file_system(file_system, options.mount_point, make_fuse_options(options));
+  Status status = co_await session.mount_file_system(file_system, options);
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
     const auto supervise_watchdog = [&]() -> Task<> {
@@ -163,6 +166,7 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
   options.is_read_only |= tls_context.get_role() == Role::kReadOnlyClient;
   const bool squashes_root = tls_context.get_role() == Role::kRootSquashClient;
 
+  hold_mount_namespace();
   AsioEventLoop loop(std::move(logger));
   loop.set_spin_options(make_daemon_spin_options(options.spin_duration));
   // The client's recalls can use these two until it has disconnected.

@@ -13,12 +13,13 @@ namespace {
 
 constexpr auto kKernelOptions = std::to_array<std::string_view>(
     {"suid", "nosuid", "dev", "nodev", "exec", "noexec", "sync", "async", "dirsync"});
-// Options for mount(8) and systemd, and the access time options: reading never changes the access time.
-// default_permissions is always on.
+// Options for mount(8) and systemd, and those that name the mount's only behaviour.
 constexpr auto kIgnoredOptions = std::to_array<std::string_view>(
-    {"defaults", "default_permissions", "auto", "noauto", "user", "nouser", "users", "owner", "group",
-     "_netdev", "nofail", "comment", "atime", "noatime", "relatime", "norelatime", "nodiratime",
-     "strictatime", "lazytime"});
+    {"defaults", "default_permissions", "auto", "noauto", "nouser", "_netdev", "nofail", "comment",
+     "relatime", "norelatime", "nostrictatime", "lazytime", "nolazytime"});
+// The X-mount options that do not affect access.
+constexpr auto kIgnoredLibmountOptions = std::to_array<std::string_view>(
+    {"x-mount.mkdir", "x-mount.auto-fstypes", "x-mount.nocanonicalize", "x-mount.noloop"});
 
 struct OptionDefinition {
   std::string_view name;
@@ -53,6 +54,14 @@ constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
      set_flag<&MountOptions::allows_other_users>},
     {"page_cache", "", "Before Linux 6.6, use the page cache, for shared mmap; I/O is then not atomic",
      set_flag<&MountOptions::uses_page_cache>},
+    {"noatime", "", "Never advance access times", set_flag<&MountOptions::updates_access_times, false>},
+    {"atime", "", "A read advances an access time that is a day old; the default",
+     set_flag<&MountOptions::updates_access_times>},
+    {"nodiratime", "", "As noatime, for directories",
+     set_flag<&MountOptions::updates_directory_access_times, false>},
+    {"diratime", "", "Cancel nodiratime", set_flag<&MountOptions::updates_directory_access_times>},
+    {"sync_barrier", "", "Use no loop device; sync then does not wait for the mount, but syncfs does",
+     set_flag<&MountOptions::refuses_syncfs>},
     {"log_file", "FILE", "Append the log to this file instead of syslog", set_text<&MountOptions::log_path>},
     {"metrics_address", "HOST:PORT", "Serve Prometheus metrics", set_text<&MountOptions::metrics_address>},
     {"connect_timeout", "DURATION", "How long to wait for the first server's answer",
@@ -89,6 +98,18 @@ Status apply_option(std::string_view option, MountOptions& options) {
   }
   if (contains(kKernelOptions, option)) {
     options.kernel_options.emplace_back(option);
+  } else if (name == "user" || name == "users") {
+    options.kernel_options.insert(options.kernel_options.end(), {"noexec", "nosuid", "nodev"});
+  } else if (option == "owner" || option == "group") {
+    options.kernel_options.insert(options.kernel_options.end(), {"nosuid", "nodev"});
+  } else if (name == "strictatime") {
+    return Error{ErrorCode::kInvalidArgument,
+                 "mount option \"strictatime\" is not supported; use relatime or noatime"};
+  } else if (boost::istarts_with(name, "x-mount.") &&
+             !contains(kIgnoredLibmountOptions, boost::to_lower_copy(std::string(name)))) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "mount option \"{}\" is not supported; mount the volume without it, and use a bind mount", option);
   } else if (!contains(kIgnoredOptions, name) && !boost::istarts_with(name, "x-")) {
     return make_error(ErrorCode::kInvalidArgument, "unknown mount option \"{}\"", option);
   }
@@ -108,12 +129,15 @@ Status apply_option_list(std::string_view option_list, MountOptions& options) {
 
 std::vector<std::pair<std::string, std::string>> describe_mount_options() {
   std::vector<std::pair<std::string, std::string>> descriptions;
-  descriptions.reserve(kOptionDefinitions.size() + 2);
+  descriptions.reserve(kOptionDefinitions.size() + 4);
   for (const OptionDefinition& definition : kOptionDefinitions) {
     descriptions.emplace_back(format_syntax(definition), definition.description);
   }
   descriptions.emplace_back(fmt::format("{}", fmt::join(kKernelOptions, ", ")),
                             "Passed to the kernel. The default is nosuid,nodev");
+  descriptions.emplace_back("user, users, owner, group", "Imply nosuid,nodev, and the first two also noexec");
+  descriptions.emplace_back("strictatime, X-mount.*",
+                            "Refused, except X-mount options that do not affect access");
   descriptions.emplace_back(fmt::format("{}, x-*", fmt::join(kIgnoredOptions, ", ")), "Accepted and ignored");
   return descriptions;
 }
@@ -125,6 +149,7 @@ std::vector<std::string> make_fuse_options(const MountOptions& options) {
   fuse_options.insert(fuse_options.end(), {"subtype=shoal", "default_permissions", "fsname=" + source,
                                            options.is_read_only ? "ro" : "rw"});
   if (options.allows_other_users) fuse_options.emplace_back("allow_other");
+  if (!options.updates_access_times) fuse_options.emplace_back("noatime");
   return fuse_options;
 }
 

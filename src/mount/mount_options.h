@@ -23,6 +23,12 @@ struct MountOptions {
   bool is_read_only = false;
   bool allows_other_users = false;
   bool uses_page_cache = false;
+  // Keeps the type fuse, so that the mount takes no loop device and no sync(2) waits for it. It is off
+  // because sync(2) then saves no stores to mappings. Turn it on for a mount that is frozen for long periods
+  // (journal/fuseblk.md).
+  bool refuses_syncfs = false;
+  bool updates_access_times = true;
+  bool updates_directory_access_times = true;
   std::vector<std::string> kernel_options;  // Passed on to libfuse.
 };
 

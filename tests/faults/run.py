@@ -84,6 +84,8 @@ def main():
     properties = read_properties(script)
     if variant not in ("", properties.get("variant")):
         parser.error(f"{name} has no variant {variant}")
+    if variant:
+        properties |= {key.removeprefix("variant_"): value for key, value in properties.items()}
 
     if requirement := find_missing_requirement(properties):
         is_ci = os.environ.get("CI") == "true"

@@ -29,7 +29,7 @@ def prepare_namespaces():
     os.setsid()  # The kernel sends SIGHUP to a process group that becomes orphaned while a member is stopped.
     # This namespace's private copy of another test's mount would keep that mount's process from exiting.
     for path, file_system in list_mounts():
-        if file_system == "fuse.shoal":
+        if file_system in ("fuse.shoal", "fuseblk.shoal"):
             ctypes.CDLL(None).umount2(path.encode(), MNT_DETACH)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=16g", "tmpfs", "/dev/shm"], check=True)

@@ -15,7 +15,7 @@ constexpr std::string_view kScriptPreamble = R"(
   ln -s "$3" bin/shoal
   cp "$4" sbin/mount.shoal
   mount -t tmpfs helpers /sbin
-  for type in shoal fuse.shoal; do ln -s "$1/sbin/mount.shoal" /sbin/mount.$type; done
+  for type in shoal fuse.shoal fuseblk.shoal; do ln -s "$1/sbin/mount.shoal" /sbin/mount.$type; done
   touch fstab; mount --bind fstab /etc/fstab
   trap 'umount -q "$point" || true' EXIT
   print_flags() { findmnt -no VFS-OPTIONS "$point" | sed s/,relatime//; }
@@ -68,6 +68,31 @@ TEST_F(MountHelperTest, RemountChangesOnlyTheRequestedFlags) {
   const std::string expected = "ro,nosuid,nodev\nrefused\nrw,nosuid\n";
   EXPECT_EQ(output, expected + expected);
   EXPECT_EQ(read_file(second_ / "file"), "line\nline\n");
+}
+
+TEST_F(MountHelperTest, TheMountTableMatchesTheFstabLine) {
+  const std::string output = run_script(R"(
+    echo "$config $point shoal _netdev 0 0" >/etc/fstab
+    mount -a; mount -a
+    findmnt -no SOURCE "$point")");
+  EXPECT_EQ(output, (cluster_.get_path() / "client.toml\n").string());
+}
+
+TEST_F(MountHelperTest, EachOptionIsAppliedOrRefused) {
+  create_directory(second_ / "project");
+  const std::string output = run_script(R"(
+    for options in user user,exec strictatime X-mount.subdir=project; do
+      if mount -t shoal -o $options "$config" "$point"; then print_flags; umount "$point"; else echo refused; fi
+    done
+    echo "$config $point shoal X-mount.subdir=project 0 0" >/etc/fstab
+    mount "$point" || echo refused
+    : >/etc/fstab
+    mount -t shoal "$config" "$point"
+    mount -o remount,strictatime "$point" || echo refused
+    mount -o remount,noatime "$point"; print_flags)");
+  EXPECT_EQ(output,
+            "rw,nosuid,nodev,noexec\nrw,nosuid,nodev\nrefused\nrefused\nrefused\nrefused\nrw,nosuid,nodev,"
+            "noatime\n");
 }
 
 }  // namespace

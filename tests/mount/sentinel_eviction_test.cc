@@ -18,7 +18,7 @@ class SentinelEvictionTest : public MountTest, public testing::WithParamInterfac
     MountTest::SetUp();
     if (IsSkipped() || HasFatalFailure()) return;
     enable_shared_mappings();
-    if (GetParam()) first_ = add_mount({"-o", "sync"});
+    first_ = add_mount({"-o", GetParam() ? "sync_barrier,sync" : "sync_barrier"});
     process_id_ = get_mount_process(first_);
     write_file(second_ / "file", "old");
     // This arms the barrier.

@@ -16,8 +16,28 @@ void write_records(const FileDescriptor& file, std::string_view content) {
     write_at(file, static_cast<off_t>(offset), content.substr(offset, kRecordSize));
 }
 
-class SyncfsTest : public PageCacheTest {
+// The parameter is the list of mount options.
+class SyncfsTest : public MountTest, public testing::WithParamInterface<std::string> {
  protected:
+  void SetUp() override {
+    MountTest::SetUp();
+    if (IsSkipped() || HasFatalFailure()) return;
+    first_ = add_mount({"-o", GetParam()});
+    second_ = add_mount({"-o", GetParam()});
+  }
+
+  // The stores' page lease expires while first_ is stopped.
+  void lose_stores() {
+    const pid_t process_id = get_mount_process(first_);
+    write_file(second_ / "file", content_);
+    const FileDescriptor file = open_file(first_ / "file", O_RDWR);
+    const Mapping mapping(file, content_.size());
+    mapping.store_bytes(0, "lost");
+    ::kill(process_id, SIGSTOP);
+    write_at(open_file(second_ / "file", O_WRONLY), 0, "written after the page lease has expired");
+    ::kill(process_id, SIGCONT);
+  }
+
   static void kill_mount(pid_t process_id) {
     ::kill(process_id, SIGKILL);
     wait_for_process_end(process_id);
@@ -115,7 +135,7 @@ TEST_P(SyncfsTest, SavesWritesAfterALazyUnmount) {
 
 TEST_P(SyncfsTest, SavesStoresWithTheOptionSync) {
   enable_shared_mappings();
-  first_ = add_mount({"-o", GetParam() ? "sync,page_cache" : "sync"});
+  first_ = add_mount({"-o", GetParam() + ",sync"});
   expect_syncfs_to_save_stores([] {});
 }
 
@@ -129,7 +149,7 @@ TEST_P(SyncfsTest, NewMappingAfterALazyUnmountNeedsAnOpenDirectory) {
   enable_shared_mappings();
   write_file(second_ / "file", content_);
   for (const bool has_directory : {true, false}) {
-    const path& mount_point = has_directory ? first_ : second_;
+    const path mount_point = add_mount({"-o", GetParam() + ",sync_barrier"});
     const FileDescriptor directory = has_directory ? open_file(mount_point, O_PATH) : FileDescriptor();
     const FileDescriptor reader = open_file(mount_point / "file", O_RDONLY);
     // This disarms the barrier, whose descriptor would lead to the mount.
@@ -150,19 +170,20 @@ TEST_P(SyncfsTest, WritesSurviveAKillWithoutAnySync) {
   EXPECT_TRUE(read_file(second_ / "file") == content_);
 }
 
+// A remount, like sync(2), discards the result of its SYNCFS.
+TEST_P(SyncfsTest, ReportsLostStoresOnEveryDescriptorAfterARemount) {
+  if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  enable_shared_mappings();
+  const std::array roots{open_file(first_, O_RDONLY), open_file(first_, O_RDONLY)};
+  lose_stores();
+  ASSERT_EQ(get_errno(::mount(nullptr, first_.c_str(), nullptr, MS_REMOUNT, nullptr)), 0);
+  for (const FileDescriptor& root : roots) EXPECT_EQ(get_errno(::syncfs(root.get())), EIO);
+}
+
 TEST_P(SyncfsTest, ReportsLostStoresAfterTheLastClose) {
   enable_shared_mappings();
-  const pid_t process_id = get_mount_process(first_);
   const FileDescriptor root = open_file(first_, O_RDONLY);
-  write_file(second_ / "file", content_);
-  {
-    const FileDescriptor file = open_file(first_ / "file", O_RDWR);
-    const Mapping mapping(file, content_.size());
-    mapping.store_bytes(0, "lost");
-    ::kill(process_id, SIGSTOP);
-    write_at(open_file(second_ / "file", O_WRONLY), 0, "written after the page lease has expired");
-    ::kill(process_id, SIGCONT);
-  }
+  lose_stores();
   EXPECT_EQ(get_errno(::syncfs(root.get())), EIO);
   const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
   EXPECT_EQ(get_errno(::fsync(file.get())), EIO);
@@ -190,7 +211,8 @@ TEST_P(SyncfsTest, SentinelCausesNoEventInTheRoot) {
   EXPECT_EQ(get_errno(::read(events.get(), buffer.data(), buffer.size())), EAGAIN);
 }
 
-INSTANTIATE_TEST_SUITE_P(Mounts, SyncfsTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Mounts, SyncfsTest,
+                         testing::Values("rw", "page_cache", "sync_barrier", "sync_barrier,page_cache"));
 
 }  // namespace
 }  // namespace shoal::mount_test

@@ -60,6 +60,7 @@ struct AnonymousLookup {
 struct NodeState {
   InodeId inode_id = 0;
   std::uint64_t lookup_count = 0;
+  std::int64_t access_time = 0;           // That of the latest reply.
   std::uint64_t page_version = 0;         // See CachedFile::adopt_pages.
   PermissionBits sent_permissions;        // Those of the latest reply. The mode is 0 before the first.
   std::uint32_t found_link_count = 0;     // At the latest LOOKUP of an application.

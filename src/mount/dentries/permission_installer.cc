@@ -43,6 +43,7 @@ int refresh_inode(const FileDescriptor& node, struct statx& status) {
 bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& attributes) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return true;
+  node->access_time = attributes.access_time;
   const PermissionBits previous = std::exchange(node->sent_permissions, PermissionBits::extract(attributes));
   if (previous.mode != 0 && previous != node->sent_permissions) {
     node->has_installed_permissions = false;
@@ -66,6 +67,7 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
                                                      pid_t thread_id) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return;
+  node->access_time = attributes.access_time;
   node->sent_permissions = PermissionBits::extract(attributes);
   nodes_.update_attributes(node_id, attributes);
   applied_replies_[node_id] = {thread_id, loop_.now() + kResumeTimeout};

@@ -7,35 +7,22 @@
 #include <cstdlib>
 
 #include "mount/kernel/blocking_reply.h"
+#include "mount/kernel/init_flags.h"
 #include "mount/operations/operation_table.h"
+#include "mount/syncfs/block_mount.h"
 
 namespace shoal {
 namespace {
 
-// FUSE_DIRECT_IO_ALLOW_MMAP of Linux 6.6: shared mappings of files that use direct I/O.
-constexpr std::uint64_t kAllowMmapWithDirectIo = std::uint64_t{1} << 36;
-// FUSE_NO_EXPORT_SUPPORT of Linux 6.9. A file handle holds a node id, which does not outlast the kernel's
-// inode.
-constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
-// FUSE_HAS_SYNCFS of protocol 7.47. The kernel offers it only to a mount with CAP_SYS_ADMIN.
-constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 // FUSE_HANDLE_KILLPRIV_V2 leaves the clearing of setuid and setgid to the mount.
 // FUSE_SETXATTR_EXT tells whether setting an ACL clears setgid.
 constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
                                           kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
-constexpr int kSecondFlagsShift = 32;
 // Server requests and replies wait for the end of a batch, while their callers may hold a directory's lock.
 constexpr int kMaxRequestsPerIteration = 8;
 // Read-ahead can wait for a recall, whose writeback must not be queued behind it.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 constexpr unsigned kCongestionThreshold = 192;
-
-std::uint64_t get_kernel_flags(const fuse_buf& init_request) {
-  const auto* header = static_cast<const fuse_in_header*>(init_request.mem);
-  const auto* init = reinterpret_cast<const fuse_init_in*>(header + 1);
-  const std::uint64_t second_flags = (init->flags & FUSE_INIT_EXT) != 0 ? init->flags2 : 0;
-  return init->flags | second_flags << kSecondFlagsShift;
-}
 
 bool is_direct_read(const fuse_in_header* header) {
   return header->opcode == FUSE_READ &&
@@ -52,25 +39,51 @@ KernelSession::~KernelSession() {
   fuse_session_destroy(session_);
 }
 
-Status KernelSession::create_session(const std::vector<std::string>& options) {
+Status KernelSession::mount_session(const std::filesystem::path& mount_point,
+                                    const std::vector<std::string>& options) {
   fuse_args arguments = {};
   fuse_opt_add_arg(&arguments, "shoal");
   for (const std::string& option : options) fuse_opt_add_arg(&arguments, ("-o" + option).c_str());
   const fuse_lowlevel_ops operations = make_operation_table();
   session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
   fuse_opt_free_args(&arguments);
-  if (session_ != nullptr) return {};
-  return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", fmt::join(options, ","));
+  if (session_ == nullptr)
+    return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", fmt::join(options, ","));
+  if (fuse_session_mount(session_, mount_point.c_str()) == 0) return {};
+  return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
+                    mount_point.string());
 }
 
-Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
-                                              std::vector<std::string> options) {
-  file_system_ = &file_system;
-  SHOAL_CO_TRY(create_session(options));
-  if (fuse_session_mount(session_, mount_point.c_str()) != 0) {
-    co_return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
-                         mount_point.string());
+Status KernelSession::mount_block_session(const MountOptions& options) {
+  if (options.refuses_syncfs) return Error{ErrorCode::kUnsupported, "the option sync_barrier is set"};
+  SHOAL_TRY(check_block_mount_support());
+  std::vector<std::string> fuse_options = make_fuse_options(options);
+  // This is the block size of the type fuse. That of fuseblk defaults to 512.
+  fuse_options.insert(fuse_options.end(), {"blkdev", fmt::format("blksize={}", ::sysconf(_SC_PAGESIZE))});
+  Status status = mount_on_loop_device(options.config_path, options.mount_point,
+                                       [&] { return mount_session(options.mount_point, fuse_options); });
+  if (!status && session_ != nullptr) fuse_session_destroy(std::exchange(session_, nullptr));
+  return status;
+}
+
+Status KernelSession::mount_preferred_type(const MountOptions& options) {
+  const bool uses_syncfs_flag = !options.refuses_syncfs && is_syncfs_flag_offered();
+  const Status syncfs_status = uses_syncfs_flag ? Status() : mount_block_session(options);
+  if (session_ == nullptr) SHOAL_TRY(mount_session(options.mount_point, make_fuse_options(options)));
+  receives_syncfs_ = static_cast<bool>(syncfs_status);
+  if (receives_syncfs_) {
+    loop_.get_logger().info("sync and syncfs reach the mount through {}",
+                            uses_syncfs_flag ? "FUSE_HAS_SYNCFS" : "fuseblk");
+  } else {
+    loop_.get_logger().info("sync does not reach the mount, and syncfs uses the barrier: {}",
+                            syncfs_status.error().to_string());
   }
+  return {};
+}
+
+Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const MountOptions& options) {
+  file_system_ = &file_system;
+  SHOAL_CO_TRY(mount_preferred_type(options));
   const fuse_custom_io io = {
       .writev =
           [](int /*descriptor*/, iovec* parts, int part_count, void* session) {
@@ -83,7 +96,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, std::file
           }};
   const int descriptor = fuse_session_fd(session_);
   SHOAL_CHECK(fuse_session_custom_io(session_, &io, descriptor) == 0);
-  SHOAL_CO_TRY(kernel_.attach_device(descriptor, mount_point));
+  SHOAL_CO_TRY(kernel_.attach_device(descriptor, options.mount_point));
   SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
   size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](std::string message) {
@@ -115,12 +128,12 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   // O_TRUNC then sends a SETATTR. The kernel would apply the reply to OPEN without the inode's lock.
   connection.want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
-  extra_init_flags_ = get_kernel_flags(buffer_) & kExtraInitFlags;
+  extra_init_flags_ = get_offered_flags(static_cast<const fuse_in_header*>(buffer_.mem)) & kExtraInitFlags;
+  if (!receives_syncfs_) extra_init_flags_ &= ~kReceiveSyncfs;
   if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
   // A cached read then needs valid attributes, so it does not depend on the watchdog.
   connection.want |= FUSE_CAP_AUTO_INVAL_DATA;
-  file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_),
-                                                        (extra_init_flags_ & kReceiveSyncfs) != 0);
+  file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_), receives_syncfs_);
   kernel_.set_protocol_minor(connection.proto_minor);
   initialized_.set_value({});
 }

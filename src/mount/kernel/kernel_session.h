@@ -16,6 +16,7 @@
 #include "mount/file_system.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/request_timer.h"
+#include "mount/mount_options.h"
 #include "mount/watchdog/shared_requests.h"
 #include "mount/watchdog/size_reply_guard.h"
 
@@ -30,9 +31,8 @@ class KernelSession {
   // Unmounts, if the file system is still mounted.
   ~KernelSession();
 
-  // Returns once the kernel's INIT request is answered. `options` are those of mount.fuse3(8).
-  Task<Status> mount_file_system(FileSystem& file_system, std::filesystem::path mount_point,
-                                 std::vector<std::string> options);
+  // Returns once the kernel's INIT request is answered.
+  Task<Status> mount_file_system(FileSystem& file_system, const MountOptions& options);
   // Returns after an unmount or stop_reading(). Call it once.
   Future<bool> wait_until_ended() { return ended_.get_future(); }
   void stop_reading();
@@ -45,7 +45,12 @@ class KernelSession {
   void configure_connection(fuse_conn_info& connection);
 
  private:
-  Status create_session(const std::vector<std::string>& options);
+  // `options` are those of mount.fuse3(8).
+  Status mount_session(const std::filesystem::path& mount_point, const std::vector<std::string>& options);
+  // Leaves no session after a failure.
+  Status mount_block_session(const MountOptions& options);
+  // Uses the type fuseblk if only that receives SYNCFS, and otherwise the type fuse.
+  Status mount_preferred_type(const MountOptions& options);
   void read_requests();
   ssize_t write_reply(std::span<iovec> parts);
 
@@ -55,6 +60,7 @@ class KernelSession {
   FileSystem* file_system_ = nullptr;
   RequestTimer* timer_ = nullptr;
   fuse_session* session_ = nullptr;
+  bool receives_syncfs_ = false;
   fuse_buf buffer_ = {};
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;

@@ -16,6 +16,7 @@
 
 #include "base/runtime/file_descriptor.h"
 #include "mount/kernel/thread_start.h"
+#include "mount/procfs/mount_point.h"
 
 namespace shoal {
 namespace {
@@ -31,13 +32,15 @@ constexpr Duration kReservationTimeout = 500ms;
 
 using Clock = std::chrono::steady_clock;
 
-void close_other_descriptors(int first_kept, int second_kept) {
+// Returns false if the thread still shares the process's descriptor table.
+bool close_other_descriptors(int first_kept, int second_kept) {
   const auto [lower, upper] = std::minmax(first_kept, second_kept);
-  if (::close_range(upper + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+  if (::close_range(upper + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
   ::close_range(lower + 1, upper - 1, 0);
   ::close_range(STDERR_FILENO + 1, lower - 1, 0);
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::dup2(null_device.get(), stream);
+  return true;
 }
 
 }  // namespace
@@ -50,7 +53,7 @@ struct KernelThreadPool::SharedState {
 
   void run_thread() {
     ::pthread_setname_np(::pthread_self(), "kernel-caller");
-    close_other_descriptors(device, event.get());
+    if (close_other_descriptors(device, event.get())) hold_mount_namespace();
     std::unique_lock lock(mutex);
     --starting_count;
     ++idle_count;

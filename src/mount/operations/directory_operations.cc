@@ -2,7 +2,7 @@
 
 namespace shoal {
 
-Task<Status> FileSystem::open_directory(Request& request, NodeId node_id) {
+Task<Status> FileSystem::open_directory(Request& request, NodeId node_id, int flags) {
   request.enable_abandonment();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
   const InodeId parent_id = nodes_.get_parent_inode_id(node_id);
@@ -12,6 +12,7 @@ Task<Status> FileSystem::open_directory(Request& request, NodeId node_id) {
   fuse_file_info info = {};
   info.fh = ++last_directory_handle_id_;
   if (request.send_reply(fuse_reply_open, &info)) {
+    accesses_.record_listing(node_id, flags);
     directories_[info.fh] = std::make_shared<DirectoryHandle>(
         loop_, inode_id, parent_id, [this, inode_id] { return client_.open_directory(inode_id); });
   }

@@ -52,6 +52,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
                                    std::size_t length) {
   request.enable_abandonment();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
+  accesses_.record_read(handle->node_id, info.flags);
   const auto tracked_request =
       handle->inode->releases.track_request(is_direct_io(info) ? 0 : info.fh, &request);
   CachedFile& cache = *handle->inode->cache;
@@ -200,9 +201,9 @@ Task<Status> FileSystem::seek_file(Request& request, std::uint64_t handle_id, st
   co_return {};
 }
 
-Task<Status> FileSystem::sync_file(Request& /*request*/, std::uint64_t handle_id) {
+Task<Status> FileSystem::sync_file(Request& request, std::uint64_t handle_id) {
   if (handle_id == WritebackProbe::kHandleId) co_return {};
-  if (handle_id == kAllHandlesId) co_return files_.get_writeback_errors().take_mount_error();
+  if (handle_id == kAllHandlesId) co_return co_await sync_file_system(request);
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   const Status status = handle->inode->locks ? co_await handle->inode->locks->confirm_locks() : Status();
   co_await handle->inode->cache->restore_size_for_appends();

@@ -199,6 +199,7 @@ Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {
   request.enable_abandonment();
   SHOAL_CO_ASSIGN(const std::string target,
                   map_missing_inode(co_await client_.read_symlink(nodes_.get_inode_id(node_id))));
+  accesses_.record_symlink_read(node_id);
   request.send_reply(fuse_reply_readlink, target.c_str());
   co_return {};
 }

@@ -57,8 +57,11 @@ Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes
   if ((flags & O_ACCMODE) == O_RDWR) co_await sync_barrier_.try_arm(kArmTimeout);
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, node_id, std::move(permissions), flags));
-  if (request.send_reply(fuse_reply_open, &info)) co_return {};
-  files_.remove_handle(info.fh);
+  if (request.send_reply(fuse_reply_open, &info)) {
+    accesses_.add_handle(info.fh, node_id, flags);
+  } else {
+    files_.remove_handle(info.fh);
+  }
   co_return {};
 }
 
@@ -117,6 +120,7 @@ Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
 
 Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  accesses_.remove_handle(handle_id);
   // These are the locks of flock and F_OFD_SETLK. They are given up even if the request fails.
   if (handle->inode->locks) static_cast<void>(co_await handle->inode->locks->release_handle(handle_id));
   files_.remove_handle(handle_id);

@@ -1,4 +1,4 @@
-// syncfs on a kernel that sends no SYNCFS; see sync_barrier.h.
+// sync and syncfs, which arrive as SYNCFS or through sync_barrier.h.
 #include "client/file_status.h"
 #include "mount/file_system.h"
 
@@ -28,6 +28,13 @@ Task<Status> FileSystem::save_all_writes() {
   // write_back or the kernel reports their errors to syncfs.
   co_await await_all(loop_, std::move(writebacks), kMaxConcurrentSyncCount);
   co_return {};
+}
+
+// The kernel only wakes its flusher before SYNCFS, so modified pages may remain.
+Task<Status> FileSystem::sync_file_system(Request& request) {
+  request.enable_abandonment();
+  SHOAL_CO_TRY(co_await save_all_writes());
+  co_return co_await sync_barrier_.wait_for_error_report(kArmTimeout);
 }
 
 }  // namespace shoal

@@ -4,7 +4,6 @@ namespace shoal {
 
 void WritebackErrors::record_error(InodeId inode_id, const Status& status) {
   errors_[inode_id] = {.status = status, .sequence = ++last_sequence_};
-  mount_status_ = status;
 }
 
 WritebackErrors::Cursor WritebackErrors::get_initial_cursor(InodeId inode_id) const {

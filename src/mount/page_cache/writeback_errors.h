@@ -27,8 +27,6 @@ class WritebackErrors {
   [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
   // For fsync.
   Status take_error(InodeId inode_id, Cursor& cursor);
-  // For syncfs. Returns the latest error of any file since the previous call.
-  Status take_mount_error() { return std::exchange(mount_status_, {}); }
   // Call it when the file's last handle is removed.
   void remove_reported_error(InodeId inode_id);
   // Returns an error that no fsync has reported.
@@ -45,7 +43,6 @@ class WritebackErrors {
 
   absl::flat_hash_map<InodeId, FileError> errors_;
   std::uint64_t last_sequence_ = 0;
-  Status mount_status_;
 };
 
 }  // namespace shoal

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -32,6 +33,7 @@ void parse_options_and_source(std::istream& fields, MountRecord& mount) {
   while (fields >> field && field != "-") continue;
   if (fields >> mount.type >> field >> superblock_options) absl::CUnescape(field, &mount.source);
   mount.is_read_only = mount_options.starts_with("ro") || superblock_options.starts_with("ro");
+  mount.has_noatime = mount_options.find(",noatime") != std::string::npos;
 }
 
 }  // namespace
@@ -81,6 +83,19 @@ FileDescriptor open_mount_root(const MountPoint& mount_point) {
   }
   errno = ENODEV;
   return {};
+}
+
+void hold_mount_namespace() { std::ignore = ::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC); }
+
+std::vector<MountRecord> MountTableMonitor::list_mounts_if_changed(dev_t device) {
+  pollfd change = {.fd = mount_table_.get(), .events = POLLPRI};
+  if (mount_table_ && ::poll(&change, 1, 0) == 0) return {};
+  if (!mount_table_) mount_table_ = open_mount_table();
+  std::vector<MountRecord> mounts;
+  for (auto& [mount_id, mount] : read_mount_table()) {
+    if (mount.device == device) mounts.push_back(std::move(mount));
+  }
+  return mounts;
 }
 
 }  // namespace shoal

@@ -9,6 +9,7 @@
 #include <map>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/runtime/file_descriptor.h"
 
@@ -25,6 +26,7 @@ struct MountRecord {
   std::string root;
   std::string mount_point;
   bool is_read_only = false;
+  bool has_noatime = false;
   std::string type;
   std::string source;
 };
@@ -41,5 +43,19 @@ std::map<int, MountRecord> read_mount_table();
 FileDescriptor open_mount_table();
 // Blocks. Opens the mount's root with O_PATH. Fails with ENODEV if no path leads to it.
 FileDescriptor open_mount_root(const MountPoint& mount_point);
+
+// Adds a descriptor of the mount namespace to the calling thread's descriptor table, and never closes it.
+// Every table with the FUSE device needs one. Otherwise the last thread of a namespace, when it is killed,
+// unmounts before it closes the device, and waits forever for the reply to the DESTROY of a fuseblk mount.
+void hold_mount_namespace();
+
+class MountTableMonitor {
+ public:
+  // Returns the mounts of `device`, or none if the mount table is unchanged since the previous call.
+  std::vector<MountRecord> list_mounts_if_changed(dev_t device);
+
+ private:
+  FileDescriptor mount_table_;
+};
 
 }  // namespace shoal

@@ -151,9 +151,15 @@ Task<> SyncBarrier::run_sentinel(int failure_count) {
 }
 
 void SyncBarrier::start_error_report() {
-  if (receives_syncfs_) return;
   has_queued_error_ = true;
   if (!std::exchange(is_reporting_, true)) tasks_.spawn(report_queued_errors());
+}
+
+Task<Status> SyncBarrier::wait_for_error_report(Duration timeout) {
+  const MonotonicTime deadline = loop_.now() + timeout;
+  while (is_reporting_ && loop_.now() < deadline) co_await changed_.wait_for(deadline - loop_.now());
+  if (is_reporting_) co_return make_error(ErrorCode::kIo, "stores to a shared mapping were lost");
+  co_return {};
 }
 
 Task<> SyncBarrier::report_queued_errors() {

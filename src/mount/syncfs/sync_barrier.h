@@ -1,4 +1,5 @@
-// Makes syncfs wait for the mount on a kernel that sends no SYNCFS (journal/syncfs.md).
+// Makes syncfs wait for a mount that receives no SYNCFS (journal/syncfs.md). One that does uses a sentinel
+// only in start_error_report.
 //
 // The barrier is armed while the kernel has a dirty SentinelInode. Its writeback, whatever the cause, disarms
 // the barrier, and ends only after `save_writes`.
@@ -19,8 +20,8 @@
 
 #include "base/runtime/async.h"
 #include "mount/kernel/kernel_caller.h"
-#include "mount/syncfs/sentinel_holder.h"
-#include "mount/syncfs/sentinel_inode.h"
+#include "mount/syncfs/sentinel/sentinel_holder.h"
+#include "mount/syncfs/sentinel/sentinel_inode.h"
 
 namespace shoal {
 
@@ -41,7 +42,10 @@ class SyncBarrier {
   // Returns false if the request, whose body follows `header`, is not for a sentinel.
   bool handle_request(const fuse_in_header& header);
 
-  [[nodiscard]] bool is_armed() const { return receives_syncfs_ || armed_node_id_ != 0; }
+  // True if sync(2) and syncfs wait for FileSystem::sync_file_system, and syncfs fails once the mount has
+  // died. It is constant from the INIT request on. Only such a mount can buffer writes safely.
+  [[nodiscard]] bool receives_syncfs() const { return receives_syncfs_; }
+  [[nodiscard]] bool is_armed() const { return receives_syncfs() || armed_node_id_ != 0; }
   // Returns is_armed. An attempt continues after `timeout`: it can wait for the lock of the root.
   Task<bool> try_arm(Duration timeout);
   [[nodiscard]] bool may_block_unmount() const {
@@ -58,7 +62,10 @@ class SyncBarrier {
 
   // Makes the next syncfs on every descriptor fail, also one that is waiting for the barrier.
   // The error is always EIO, because some kernels do not record ETIMEDOUT.
+  // A failed SYNCFS cannot replace this: it reaches one descriptor, and sync(2) and a remount discard it.
   void start_error_report();
+  // Fails if the kernel has not recorded every error of start_error_report within `timeout`.
+  Task<Status> wait_for_error_report(Duration timeout);
 
   // For `save_writes`. Calls fsync on an open file from an own thread, and returns the error number or 0.
   // Returns no value if it cannot open the file.

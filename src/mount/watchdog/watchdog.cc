@@ -16,6 +16,7 @@
 #include "client/cache/file_cache.h"
 #include "mount/child_process.h"
 #include "mount/kernel/kernel_caller.h"
+#include "mount/syncfs/unmount_responder.h"
 #include "mount/watchdog/append_blocker.h"
 #include "mount/watchdog/expired_page_remover.h"
 
@@ -259,6 +260,7 @@ Task<> watch_mount(AsioEventLoop& loop, KernelCaller& kernel, Watchdog::SharedMe
     Notifier entry_added(loop);
     TaskScope checks;
     checks.spawn(check_entries(loop, kernel, memory, mount_device, entry_added));
+    checks.spawn(answer_unmount(loop, memory.requests, mount_device));
     const Promise<bool> ended(loop);
     const auto socket_watch = loop.watch_descriptor(kSocketDescriptor, [&] {
       char byte = 0;
@@ -293,6 +295,7 @@ int Watchdog::run_process() {
   ::prctl(PR_SET_NAME, std::string(kProcessName).c_str());
   // A service manager sends these to every process of the mount.
   for (const int signal_number : {SIGTERM, SIGINT, SIGHUP}) std::ignore = std::signal(signal_number, SIG_IGN);
+  hold_mount_namespace();
   AsioEventLoop loop;
   KernelCaller kernel(loop);
   SharedMemory* memory = map_memory(kMemoryDescriptor);

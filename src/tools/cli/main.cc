@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/common/version.h"
-#include "mount/syncfs/sentinel_writer.h"
+#include "mount/syncfs/sentinel/sentinel_writer.h"
 #include "mount/watchdog/watchdog.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/commands.h"

@@ -27,7 +27,7 @@ def check_mapping():
     exiting_processes = [subprocess.Popen([*prefix, "sleep", "infinity"]) for _ in range(EXITING_PROCESS_COUNT)]
     for _ in range(HOLDER_COUNT):
         subprocess.Popen([*prefix, "sleep", "infinity"], pass_fds=descriptors)
-    root = cluster.mount_volume("root", "page_cache", prefix=prefix)
+    root = cluster.mount_volume("root", "page_cache,sync_barrier", prefix=prefix)
     os.mkdir(project := f"{TEST_DIRECTORY}/project")
     run_command("mount", "--bind", root + "/project", project)
     if (child := os.fork()) == 0:

@@ -1,20 +1,23 @@
 """Stores to a mapping are lost while the mount can open no descriptor. The next syncfs must report the loss.
 
-With --control the descriptor limit stays unchanged.
+With --barrier the mount receives no SYNCFS. With --control the descriptor limit stays unchanged.
 """
-# Properties: seconds=10
+# Properties: seconds=10 variant=barrier
 import ctypes
 import mmap
 import os
 import resource
 import signal
+import sys
 
 from harness import IS_CONTROL, LocalCluster, get_call_result, require, run_test, write_file
+
+OPTIONS = "sync_barrier" if "--barrier" in sys.argv else "rw"
 
 
 def check_syncfs():
     cluster = LocalCluster(3)
-    mount = cluster.add_mount(config=cluster.write_client_config("5s"))
+    mount = cluster.add_mount(options=OPTIONS, config=cluster.write_client_config("5s"))
     write_file(mount.path + "/value", b"old")
     descriptor = os.open(mount.path + "/value", os.O_RDWR)
     mapping = mmap.mmap(descriptor, 3)

@@ -1,8 +1,9 @@
 """A mount is killed while syncfs waits for stores to mappings, which no server has received.
 
 With --all-processes its watchdog dies too. With --control the servers resume instead, and syncfs must succeed.
+Without --all-processes, additional mounts use the sync barrier, which depends on the watchdog.
 """
-# Properties: seconds=25 variant=all-processes
+# Properties: seconds=25 variant=all-processes variant_needs=loop variant_linux=6.18
 import concurrent.futures
 import ctypes
 import mmap
@@ -32,6 +33,8 @@ def signal_servers(cluster, signal_number):
 def check_syncfs():
     cluster = LocalCluster(3)
     mounts = [cluster.add_mount() for _ in range(MOUNT_COUNT)]
+    if "--all-processes" not in sys.argv:
+        mounts += [cluster.add_mount(options="sync_barrier") for _ in range(MOUNT_COUNT)]
     roots = [os.open(mount.path, os.O_RDONLY) for mount in mounts]
     mappings = [map_file(f"{mount.path}/{mount.name}-{index}") for mount in mounts for index in range(FILE_COUNT)]
     time.sleep(2.5)  # The watches get their long term, so that no watchdog begins a writeback.
@@ -39,7 +42,7 @@ def check_syncfs():
     # These mounts do not even begin the save.
     for mount in mounts[::2]:
         os.kill(mount.process_id, signal.SIGSTOP)
-    pool = concurrent.futures.ThreadPoolExecutor(MOUNT_COUNT)
+    pool = concurrent.futures.ThreadPoolExecutor(len(mounts))
     calls = [pool.submit(ctypes.CDLL(None).syncfs, root) for root in roots]
     time.sleep(0.1)
     for mount in mounts:

@@ -1,17 +1,19 @@
 """Creates and maps a file on a mount that may not search the volume's root, calls syncfs after each store, and kills
 the mount.
 
-With --control the mount may search the root.
+With --barrier the mount receives no SYNCFS. With --control the mount may search the root.
 """
 import ctypes
 import mmap
 import os
 import signal
 import subprocess
+import sys
 
-# Properties: seconds=20
+# Properties: seconds=20 variant=barrier
 from harness import IS_CONTROL, TEST_DIRECTORY, LocalCluster, run_command, run_test
 
+OPTIONS = "sync_barrier" if "--barrier" in sys.argv else "rw"
 STORE_COUNT = 5
 MOUNT_COUNT = 3
 
@@ -27,7 +29,7 @@ def test_syncfs():
     prefix = ["setpriv", "--bounding-set", "-all,+sys_admin"]
     holders = [subprocess.Popen([*prefix, "sleep", "20"], pass_fds=descriptors) for _ in range(20)]
     for index in range(MOUNT_COUNT):
-        root = cluster.mount_volume(f"root{index}", prefix=prefix)
+        root = cluster.mount_volume(f"root{index}", OPTIONS, prefix=prefix)
         os.mkdir(project := f"{TEST_DIRECTORY}/project{index}")
         run_command("mount", "--bind", root + "/project", project)
         if (child := os.fork()) == 0:

@@ -1,19 +1,22 @@
 """Every process of a mount is killed while a mapping has unsaved stores. A later syncfs must fail.
 
-With --control the watchdog survives the mount.
+With --barrier the mount receives no SYNCFS. With --control the watchdog survives the mount.
 """
-# Properties: seconds=10
+# Properties: seconds=10 variant=barrier
 import ctypes
 import mmap
 import os
 import select
 import signal
+import sys
 
 from harness import IS_CONTROL, LocalCluster, list_children, require, run_test, write_file
 
+OPTIONS = "sync_barrier" if "--barrier" in sys.argv else "rw"
+
 
 def check_syncfs():
-    mount = LocalCluster(3).add_mount()
+    mount = LocalCluster(3).add_mount(options=OPTIONS)
     write_file(mount.path + "/value", b"old")
     descriptor = os.open(mount.path + "/value", os.O_RDWR)
     mapping = mmap.mmap(descriptor, 3)

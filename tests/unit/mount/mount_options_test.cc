@@ -26,6 +26,17 @@ TEST(MountOptions, NamesAnUnknownOption) {
   EXPECT_THAT(status.error().message, HasSubstr("writeback_cache"));
 }
 
+TEST(MountOptions, RefusesAnOptionThatItDoesNotApply) {
+  MountOptions options;
+  for (const std::string option :
+       {"strictatime", "X-mount.subdir=a", "x-mount.mode=0700", "X-mount.idmap=b:0:1:1"}) {
+    const Status status = apply_option_list(option, options);
+    ASSERT_FALSE(status) << option;
+    EXPECT_THAT(status.error().message, HasSubstr(option));
+  }
+  EXPECT_TRUE(apply_option_list("X-mount.mkdir=0755", options));
+}
+
 TEST(MountOptions, EscapesCommasInTheSource) {
   EXPECT_THAT(make_fuse_options({.config_path = "/a,suid"}), testing::Contains("fsname=/a\\,suid"));
 }

@@ -17,8 +17,6 @@ TEST(WritebackErrorsTest, EachOpenHandleReportsAnErrorOnce) {
     EXPECT_EQ(errors.take_error(kInodeId, cursor).code(), ErrorCode::kNoSpace);
     EXPECT_TRUE(errors.take_error(kInodeId, cursor));
   }
-  EXPECT_EQ(errors.take_mount_error().code(), ErrorCode::kNoSpace);
-  EXPECT_TRUE(errors.take_mount_error());
 }
 
 TEST(WritebackErrorsTest, AnErrorOutlivesTheLastHandleUntilItIsReported) {

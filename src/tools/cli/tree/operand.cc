@@ -17,7 +17,10 @@ namespace {
 
 constexpr std::string_view kVolumePrefix = "shoal:";
 constexpr std::string_view kSyntaxHint = "a path from the root of the volume is written shoal:/PATH";
-constexpr std::string_view kMountType = "fuse.shoal";
+
+bool is_shoal_mount(const MountRecord& mount) {
+  return mount.type == "fuse.shoal" || mount.type == "fuseblk.shoal";
+}
 
 std::map<int, MountRecord> list_mounts() {
   std::ifstream text("/proc/self/mountinfo");
@@ -81,7 +84,7 @@ Result<Operand> parse_operand(const std::string& text, const std::filesystem::pa
     return make_error(ErrorCode::kInvalidArgument,
                       "is on a ShoalFS mount that /proc/self/mountinfo does not list; {}", kSyntaxHint);
   }
-  if (position == mounts.end() || position->second.type != kMountType) return Operand(std::move(location));
+  if (position == mounts.end() || !is_shoal_mount(position->second)) return Operand(std::move(location));
   if (path.is_mount_point && location.name != tree::kOwnName)
     return Error{ErrorCode::kInvalidArgument, "is a mount point that covers a file of the volume"};
   SHOAL_TRY(volume_id);
@@ -90,6 +93,7 @@ Result<Operand> parse_operand(const std::string& text, const std::filesystem::pa
       VolumePath{.config_path = config_path.empty() ? std::filesystem::path(mount.source) : config_path,
                  .path = location.name,
                  .mount = MountedPath{.is_read_only = mount.is_read_only,
+                                      .has_noatime = mount.has_noatime,
                                       .is_mount_point = path.is_mount_point,
                                       .volume_id = *volume_id,
                                       .directory_id = status.stx_ino}});
@@ -104,7 +108,7 @@ Result<VolumePath> parse_volume_operand(const std::string& text, const std::file
 std::set<dev_t> list_mount_devices() {
   std::set<dev_t> devices;
   for (const auto& [mount_id, mount] : list_mounts()) {
-    if (mount.type == kMountType) devices.insert(mount.device);
+    if (is_shoal_mount(mount)) devices.insert(mount.device);
   }
   return devices;
 }

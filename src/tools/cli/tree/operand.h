@@ -14,6 +14,7 @@ namespace shoal {
 
 struct MountedPath {
   bool is_read_only = false;
+  bool has_noatime = false;
   bool is_mount_point = false;
   std::string volume_id;
   InodeId directory_id = 0;  // The directory to which the kernel resolved the path.

@@ -102,6 +102,7 @@ Task<Result<tree::VolumeLocation>> TreeCommand::resolve_path(VolumePath path) {
   }
   Caller& caller = callers_.emplace_back((*connection)->identity);
   caller.is_read_only |= path.mount && path.mount->is_read_only;
+  caller.keeps_access_times = path.mount && path.mount->has_noatime;
   if (path.mount) co_return co_await locate_mounted_path((*connection)->client, caller, path);
   co_return co_await tree::resolve_volume_path((*connection)->client, caller, path.path);
 }

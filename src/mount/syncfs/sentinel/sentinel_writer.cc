@@ -1,4 +1,4 @@
-#include "mount/syncfs/sentinel_writer.h"
+#include "mount/syncfs/sentinel/sentinel_writer.h"
 
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -10,7 +10,7 @@
 #include <string>
 
 #include "mount/child_process.h"
-#include "mount/syncfs/sentinel_inode.h"
+#include "mount/syncfs/sentinel/sentinel_inode.h"
 
 namespace shoal {
 namespace {

@@ -27,7 +27,7 @@
 
 #include "base/runtime/file_descriptor.h"
 #include "mount/dentries/node_table.h"
-#include "mount/syncfs/sentinel_writer.h"
+#include "mount/syncfs/sentinel/sentinel_writer.h"
 
 namespace shoal {
 

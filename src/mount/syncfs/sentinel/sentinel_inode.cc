@@ -1,4 +1,4 @@
-#include "mount/syncfs/sentinel_inode.h"
+#include "mount/syncfs/sentinel/sentinel_inode.h"
 
 #include <fcntl.h>
 #include <sys/ioctl.h>

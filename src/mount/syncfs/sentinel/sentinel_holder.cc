@@ -1,4 +1,4 @@
-#include "mount/syncfs/sentinel_holder.h"
+#include "mount/syncfs/sentinel/sentinel_holder.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "mount/kernel/node_paths.h"
-#include "mount/syncfs/sentinel_inode.h"
+#include "mount/syncfs/sentinel/sentinel_inode.h"
 
 namespace shoal {
 namespace {
