@@ -13,6 +13,9 @@
 namespace shoal {
 namespace {
 
+// For the servers that a test starts without `shoal cluster up`, on whatever file system it has.
+[[maybe_unused]] const int kEnvironmentResult = ::setenv("SHOAL_TEST_CLUSTER", "1", 1);
+
 std::string read_and_close(int descriptor) {
   std::string content;
   std::array<char, 4096> buffer{};

@@ -48,6 +48,7 @@ def find_missing_requirement(properties):
 def run_attempt(script, arguments, timeout):
     """Returns (outcome, description). The outcome is holds, violated, missed or error."""
     environment = dict(os.environ, PYTHONPATH=str(SUITE_DIRECTORY), PYTHONDONTWRITEBYTECODE="1", LC_ALL="C.UTF-8")
+    environment["SHOAL_TEST_CLUSTER"] = "1"
     for name in environment.keys() & {"SHOAL_BUILD", "SHOAL_LOG_DIRECTORY"}:
         environment[name] = os.path.abspath(environment[name])
     with tempfile.TemporaryFile() as verdict:

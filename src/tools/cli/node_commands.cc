@@ -15,6 +15,7 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/credential_file.h"
+#include "tools/cli/node/journal_check.h"
 #include "tools/cli/node/node_metrics.h"
 #include "tools/cli/node/node_settings.h"
 #include "tools/cli/node/pid_file.h"
@@ -61,16 +62,18 @@ template <typename Server, typename Options>
 Status run_node(const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
-  if (!settings.pid_file.empty()) SHOAL_TRY(lock_pid_file(settings.pid_file));
+  // A killed process holds its locks and its port until all its threads have exited.
+  if (!settings.pid_file.empty())
+    SHOAL_TRY(wait_for_release(ErrorCode::kWouldBlock, [&] { return lock_pid_file(settings.pid_file); }));
   AsioEventLoop loop;
   loop.set_spin_options(make_daemon_spin_options(settings.spin_duration));
   loop.set_termination_handler([&loop] { loop.stop(); });
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;
   const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
-  // The kernel unlocks the pid file of a killed process before it frees its directory lock and its port.
   const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
   SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
+  SHOAL_TRY(check_file_system_journal(settings.data_directory));
   const Result<HostMemory> host_memory = HostMemory::open(settings.data_directory);
   if (!host_memory) {
     return make_error(

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "base/runtime/file_descriptor.h"
+#include "tools/cli/node/journal_check.h"
 #include "tools/cli/node/pid_file.h"
 
 namespace shoal {
@@ -68,9 +69,13 @@ Result<pid_t> spawn_node(const LocalNode& node) {
   std::vector<char*> arguments{const_cast<char*>(executable.c_str())};
   for (const std::string& argument : node.arguments) arguments.push_back(const_cast<char*>(argument.c_str()));
   arguments.push_back(nullptr);
+  std::string test_cluster_variable = fmt::format("{}=1", kTestClusterVariable);
+  std::vector<char*> environment{test_cluster_variable.data()};
+  for (char** variable = environ; *variable != nullptr; ++variable) environment.push_back(*variable);
+  environment.push_back(nullptr);
   pid_t pid = 0;
   const int error_number =
-      ::posix_spawn(&pid, executable.c_str(), &actions, &attributes, arguments.data(), environ);
+      ::posix_spawn(&pid, executable.c_str(), &actions, &attributes, arguments.data(), environment.data());
   if (error_number != 0)
     return make_system_error(error_number,
                              fmt::format("cannot start {} in {}", node.name, node.directory.string()));
