@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "storage/legacy/checksum_migration.h"
 #include "storage/space/space_monitor.h"
 
 namespace shoal::storage {
@@ -23,6 +24,7 @@ Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGenerat
     : context_(context),
       files_(std::move(loaded.files.segments)),
       index_(std::move(loaded.files.index)),
+      migrating_index_(std::move(loaded.migrating_index)),
       state_(context, index_, files_, std::move(loaded.usage_table), std::move(loaded.position)),
       allocator_(context, files_, state_.get_catalog(), std::move(loaded.first_segment)),
       log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index(),
@@ -199,6 +201,12 @@ void Generation::handle_tick(LogRetention retention) {
   if (reclaim_task_.empty() && !context_.keeps_garbage) reclaim_task_.spawn(reclaimer_.free_space());
   if (compaction_task_.empty() && context_.capacity.index_headroom_bytes > 0 && is_short_of_space(context_))
     compaction_task_.spawn(start_tombstone_compaction());
+  if (migrating_index_) migration_task_.spawn(add_record_checksums(std::exchange(migrating_index_, nullptr)));
+}
+
+Task<> Generation::add_record_checksums(std::shared_ptr<MigratingIndex> index) {
+  const Status status = co_await run_checksum_migration(context_, std::move(index));
+  if (!status) state_.get_index().report_error(status.error());
 }
 
 Task<> Generation::start_tombstone_compaction() {
@@ -216,6 +224,7 @@ void Generation::stop() {
   flush_task_.cancel_all();
   reclaim_task_.cancel_all();
   compaction_task_.cancel_all();
+  migration_task_.cancel_all();
 }
 
 }  // namespace shoal::storage

@@ -60,10 +60,12 @@ class Generation {
   [[nodiscard]] std::uint64_t get_max_retained_bytes(LogRetention retention) const;
   void start_flush_if_due(std::uint64_t threshold_bytes);
   Task<> start_tombstone_compaction();
+  Task<> add_record_checksums(std::shared_ptr<MigratingIndex> index);
 
   EngineContext& context_;
   std::shared_ptr<SegmentFiles> files_;
   std::shared_ptr<Index> index_;
+  std::shared_ptr<MigratingIndex> migrating_index_;  // Null unless its migration has yet to start.
   AppliedState state_;
   SegmentAllocator allocator_;
   SegmentedLog log_;
@@ -81,6 +83,7 @@ class Generation {
   TaskScope flush_task_;
   TaskScope reclaim_task_;
   TaskScope compaction_task_;
+  TaskScope migration_task_;
 };
 
 }  // namespace shoal::storage

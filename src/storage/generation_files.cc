@@ -6,6 +6,8 @@
 #include "base/common/escape.h"
 #include "storage/applied_state.h"
 #include "storage/index/index_keys.h"
+#include "storage/index/record_checksum.h"
+#include "storage/legacy/checksum_migration.h"
 #include "storage/log/log_recovery.h"
 #include "storage/state_batch.h"
 
@@ -44,7 +46,7 @@ SegmentId get_last_log_segment_id(const UsageTable& table) {
 Status verify_whole_index(const GenerationFiles& files) {
   constexpr std::uint64_t kBatchBytes = 4 * kMiB;
   for (const std::string& path : files.index->list_files()) SHOAL_TRY(files.index->verify_file(path));
-  const std::shared_ptr<IndexReader> snapshot = files.index->create_snapshot();
+  const std::shared_ptr<IndexReader> snapshot = create_verifying_reader(files.index->create_snapshot());
   for (std::optional<std::string> next_key = ""; next_key;) {
     SHOAL_ASSIGN(StateBatch batch, read_state_batch(*snapshot, *files.segments, *next_key, kBatchBytes,
                                                     BatchContent::kLocations));
@@ -90,6 +92,7 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
     }
   }
   SHOAL_TRY(add_blobs(blob_keys, blobs, writes));
+  for (auto& [key, value] : writes) append_record_checksum(HashedKey(key), value);
   return write_to_index(writes);
 }
 
@@ -114,6 +117,7 @@ Status GenerationBuilder::finish(const AppliedPosition& position) {
   KeyValues writes;
   for (const auto& [segment_id, usage] : usage_table_)
     writes.emplace_back(make_usage_key(segment_id), encode_usage(usage));
+  writes.emplace_back(kChecksummedIndexKey, "");
   writes.emplace_back(kAppliedRecordKey, encode_applied_position(position));
   writes.emplace_back(kRecoveryPointKey,
                       make_empty_recovery_point(0, position.index, position.term).SerializeAsString());
@@ -131,6 +135,8 @@ Status GenerationBuilder::write_to_index(const KeyValues& writes) {
 Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t salt,
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss) {
+  SHOAL_ASSIGN(std::shared_ptr<MigratingIndex> migrating_index, MigratingIndex::open(files.index));
+  if (migrating_index) files.index = migrating_index;
   if (files.segments->is_marked_damaged()) {
     SHOAL_TRY(verify_whole_index(files));
     SHOAL_TRY(files.segments->remove_damage_marker());
@@ -159,9 +165,10 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
 
   SHOAL_ASSIGN(WritableSegment segment,
                create_log_segment(*files.segments, new_segment_id, first_segment_bytes));
-  return LoadedGeneration{std::move(files),       {applied.index(), applied.term(), applied.record()},
-                          std::move(usage_table), std::move(directory),
-                          std::move(segment),     recovery.torn_last_index};
+  return LoadedGeneration{std::move(files),          {applied.index(), applied.term(), applied.record()},
+                          std::move(usage_table),    std::move(directory),
+                          std::move(segment),        recovery.torn_last_index,
+                          std::move(migrating_index)};
 }
 
 }  // namespace shoal::storage

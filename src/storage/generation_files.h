@@ -9,6 +9,8 @@
 
 namespace shoal::storage {
 
+class MigratingIndex;
+
 struct GenerationFiles {
   std::shared_ptr<Index> index;
   std::shared_ptr<SegmentFiles> segments;
@@ -53,7 +55,8 @@ struct LoadedGeneration {
   UsageTable usage_table;
   LogDirectory directory;
   WritableSegment first_segment;
-  LogIndex torn_last_index = 0;  // As in RecoveryReport.
+  LogIndex torn_last_index = 0;                     // As in RecoveryReport.
+  std::shared_ptr<MigratingIndex> migrating_index;  // Equals files.index if that lacks checksums, or is null.
 };
 
 // Recovers the log and creates a segment to continue it. If synced entries were lost, `record_data_loss`

@@ -92,6 +92,24 @@ TEST_P(StoredFormatTest, OpensWithEveryFileAndAcceptsWrites) {
   EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
 }
 
+TEST_P(StoredFormatTest, KeepsEveryFileAfterAddingRecordChecksums) {
+  const std::vector<std::string> names{"server-1", "server-2", "server-3",
+                                       "config-1", "config-2", "config-3"};
+  for (const std::string& name : names) {
+    const auto is_migrated = [&] {
+      std::ifstream log(cluster_.get_node_path(name) / "log");
+      const std::string text(std::istreambuf_iterator<char>(log), {});
+      return text.find("every record has a checksum") != std::string::npos;
+    };
+    ASSERT_TRUE(wait_until(client_->get_loop(), is_migrated)) << name;
+  }
+  cluster_.kill_nodes(names);
+  ASSERT_THAT(cluster_.start(), Succeeds());
+  ASSERT_TRUE(cluster_.wait_until_healthy());
+  verify_directory(kRootInodeId, cluster_.get_path().parent_path() / "expected");
+  EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
+}
+
 TEST_P(StoredFormatTest, FindsTheHolesOfAFileWithoutABlockMap) {
   const Attributes sparse = await_value(get_client().lookup_path("narrow/sparse"));
   EXPECT_EQ(await_value(get_client().seek_file(sparse.inode_id, 0, SeekTarget::kHole)), 0);

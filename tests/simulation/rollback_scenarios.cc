@@ -3,6 +3,7 @@
 #include "simulation/scenario.h"
 #include "simulation/test_bed.h"
 #include "state/namespace/records.h"
+#include "support/index_records.h"
 
 namespace shoal::simulation {
 namespace {
@@ -109,10 +110,10 @@ void change_counters(TestBed& test_bed, Node& node) {
               "{} did not stop", node.name);
   const std::string key = make_key(Table::kCounters);
   for (auto& [name, index] : node.machine.get_disk_image().get_indexes()) {
-    auto counters = parse_record<pb::SetCounters>(index->get(key)->value_or(""));
+    auto counters = parse_record<pb::SetCounters>(read_index_value(*index, key));
     counters.set_revival_version(1);
     const std::string value = counters.SerializeAsString();
-    expect_value(index->write(std::array{IndexWrite{key, value}}), "changing the index");
+    expect_value(write_index_value(*index, key, value), "changing the index");
     expect_value(index->flush(), "flushing the index");
   }
   test_bed.get_cluster().start_node(node);

@@ -29,13 +29,22 @@ void BlobReader::remove_from_cache(SegmentPosition position) {
     cached_bytes_ -= cache_.extract(key).mapped().size() + kCachedBlobOverheadBytes;
 }
 
-std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location) const {
+std::optional<Bytes> BlobReader::find_cached_blob(const BlobLocation& location, std::uint64_t offset,
+                                                  std::uint64_t length) {
   if (location.is_inline()) {
     if (!verify_blocks(location, 0, location.inline_content)) return std::nullopt;
     return Bytes(location.inline_content);
   }
   const auto cached = cache_.find(CacheKey{location.position.segment_id, location.position.offset});
-  return cached == cache_.end() ? std::nullopt : std::optional(cached->second);
+  if (cached == cache_.end()) return std::nullopt;
+  const std::uint64_t begin = offset / kChecksumBlockBytes * kChecksumBlockBytes;
+  const std::uint64_t end =
+      (offset + length + kChecksumBlockBytes - 1) / kChecksumBlockBytes * kChecksumBlockBytes;
+  if (verify_blocks(location, begin, cached->second.view().substr(begin, end - begin))) return cached->second;
+  context_.loop.get_logger().warn("cached blob checksum mismatch: segment_id={} offset={}",
+                                  location.position.segment_id, location.position.offset);
+  remove_from_cache(location.position);
+  return std::nullopt;
 }
 
 Task<Result<Bytes>> BlobReader::read_from_disk(BlobLocation location, std::uint64_t offset,

@@ -17,7 +17,9 @@ class BlobReader {
 
   void add_to_cache(SegmentPosition position, Bytes content);
   void remove_from_cache(SegmentPosition position);
-  [[nodiscard]] std::optional<Bytes> find_cached_blob(const BlobLocation& location) const;
+  // Returns the whole blob, and verifies the blocks of the range. A damaged copy is evicted.
+  [[nodiscard]] std::optional<Bytes> find_cached_blob(const BlobLocation& location, std::uint64_t offset = 0,
+                                                      std::uint64_t length = UINT32_MAX);
 
   // The range must lie within the blob.
   Task<Result<Bytes>> read_from_disk(BlobLocation location, std::uint64_t offset, std::uint64_t length);

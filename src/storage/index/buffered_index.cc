@@ -1,5 +1,7 @@
 #include "storage/index/buffered_index.h"
 
+#include "storage/index/record_checksum.h"
+
 namespace shoal::storage {
 namespace {
 
@@ -32,11 +34,19 @@ BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> inde
 Result<std::optional<std::string_view>> BufferedIndex::find(std::string_view key) {
   SHOAL_TRY(check_running());
   const HashedKey hashed_key(key);
+  SHOAL_ASSIGN(const std::optional<std::string_view> record, find_record(hashed_key));
+  if (!record) return record;
+  const Result<std::string_view> value = verify_record(hashed_key, *record);
+  if (!value) return report_read_error(value.error());
+  return std::optional(*value);
+}
+
+Result<std::optional<std::string_view>> BufferedIndex::find_record(HashedKey hashed_key) {
   if (const BufferedWrite* const write = active_layer_->find_write(hashed_key)) return write->value;
   if (const ReadCache::Read* const read = read_cache_.find_read(hashed_key)) return read->get_value();
   if (const BufferedWrite* const write = find_newest_write({layers_.begin(), layers_.end() - 1}, hashed_key))
     return write->value;
-  Result<std::optional<std::string>> value = index_->get(key);
+  Result<std::optional<std::string>> value = index_->get(hashed_key.bytes);
   if (!value) return report_read_error(value.error());
   last_index_value_ = *std::move(value);
   read_cache_.add_read(hashed_key, last_index_value_);
@@ -54,8 +64,9 @@ Status BufferedIndex::scan(std::string_view begin, std::string_view end, ScanVis
     if (start != begin || context_.loop.now() - start_time >= kSlowSeekDuration)
       empty_ranges_.add_range(start, std::string(key));
   };
-  const Status status =
-      scan_layers(layers_, *index_, start, end, [&](std::string_view key, std::string_view value) {
+  const Status status = scan_verified_values(
+      [&](ScanVisitor verify) { return scan_layers(layers_, *index_, start, end, verify); },
+      [&](std::string_view key, std::string_view value) {
         note_first_key(key);
         return visitor(key, value);
       });
@@ -126,7 +137,9 @@ Error BufferedIndex::report_read_error(const Error& error) {
 void BufferedIndex::put(std::string_view key, std::string_view value) {
   empty_ranges_.exclude_key(key);
   const HashedKey hashed_key(key);
-  active_layer_->put(hashed_key, value, read_cache_.remove_read(hashed_key).value_or(LowerState::kUnknown));
+  append_record_checksum(hashed_key, new_record_.assign(value));
+  active_layer_->put(hashed_key, new_record_,
+                     read_cache_.remove_read(hashed_key).value_or(LowerState::kUnknown));
 }
 
 void BufferedIndex::remove(std::string_view key) {
@@ -174,7 +187,8 @@ bool BufferedIndex::can_write_layers() const {
 }
 
 std::shared_ptr<IndexReader> BufferedIndex::create_snapshot() {
-  return create_layered_reader({layers_.begin(), layers_.end() - 1}, index_->create_snapshot());
+  return create_verifying_reader(
+      create_layered_reader({layers_.begin(), layers_.end() - 1}, index_->create_snapshot()));
 }
 
 Task<> BufferedIndex::write_frozen_layers() {

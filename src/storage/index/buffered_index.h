@@ -3,6 +3,7 @@
 //
 // Writes go to the active layer. freeze makes that layer immutable, and it is then written to the index as
 // one batch in the background, so the index only ever holds the state as of some call of freeze.
+// put adds the checksum of storage/index/record_checksum.h, and every read verifies and removes it.
 // An index error is fatal; the read that meets it and every later one fail with kUnavailable.
 #pragma once
 
@@ -54,6 +55,7 @@ class BufferedIndex {
   Error report_read_error(const Error& error);
 
  private:
+  Result<std::optional<std::string_view>> find_record(HashedKey hashed_key);
   Status check_running() const;
   [[nodiscard]] bool can_write_layers() const;
   // Returns false if find would wait for the disk.
@@ -66,6 +68,7 @@ class BufferedIndex {
   std::shared_ptr<SegmentFiles> files_;
   ReadCache read_cache_;  // Of the index, for keys that are in no layer.
   std::optional<std::string> last_index_value_;
+  std::string new_record_;  // Reused by put, to avoid an allocation.
   std::uint64_t last_miss_count_ = 0;
   std::optional<MonotonicTime> prefetch_expiry_;
   EmptyRanges empty_ranges_;

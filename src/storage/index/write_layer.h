@@ -17,6 +17,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/common/check.h"
 #include "storage/index/hashed_key.h"
 
 namespace shoal::storage {
@@ -81,7 +82,12 @@ class WriteLayer {
     using is_transparent = void;
     bool operator()(TableSlot left, TableSlot right) const { return left.write == right.write; }
     bool operator()(TableSlot slot, HashedKey key) const {
-      return slot.hash == key.hash && slot.write->key == key.bytes;
+      if (slot.hash != key.hash) return false;
+      if (slot.write->key == key.bytes) return true;
+      // A miss would expose an older value of the key.
+      SHOAL_CHECK(hash_bytes(slot.write->key) == slot.hash, "a buffered key is damaged: hash={:x}",
+                  slot.hash);
+      return false;
     }
   };
 

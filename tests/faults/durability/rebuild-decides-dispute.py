@@ -11,7 +11,7 @@ from harness import (
     IS_CONTROL,
     MIB,
     Cluster,
-    flip_bit_in_memory,
+    flip_bit_in_record,
     log,
     require_timing,
     require_within,
@@ -34,7 +34,7 @@ def check_promise():
     client.publish_file("/file")
     client.setxattr("/file", "user.a", VALUE, len(VALUE), 0)
     time.sleep(1)
-    flip_bit_in_memory(cluster[damaged_name].process.pid, VALUE)
+    flip_bit_in_record(cluster[damaged_name].process.pid, client.get_inode_number("/file"), VALUE)
     cluster.run_admin("fsck", "--request-timeout", "10s", timeout=8, is_quiet=True)
     require_timing(wait_until(lambda: cluster.get_set(1)["disputed"], 10), "the set is not disputed")
     time.sleep(2)

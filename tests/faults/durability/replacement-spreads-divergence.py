@@ -13,7 +13,7 @@ import time
 from harness import (
     IS_CONTROL,
     BridgedCluster,
-    flip_bit_in_memory,
+    flip_bit_in_record,
     log,
     read_file,
     require_timing,
@@ -52,7 +52,7 @@ def check_promise():
     time.sleep(1)
     leader, *followers = cluster.list_members()
     damaged_name, replaced_name = sorted(followers, key=get_member_id)  # A rebuild's first source has the least id.
-    flip_bit_in_memory(cluster[damaged_name].process.pid, VALUE)
+    flip_bit_in_record(cluster[damaged_name].process.pid, client.get_inode_number("/file"), VALUE)
     if IS_REBUILD:
         cluster.stop_nodes(replaced_name)
     for index in range(30):  # A new member gets a checkpoint only once the log's prefix has been dropped.

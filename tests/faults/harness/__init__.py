@@ -43,5 +43,6 @@ from .processes import (
     signal_processes,
     start_thread,
 )
+from .records import flip_bit_in_record
 from .set_link import intercept_link
 from .volume import count_read_results, make_directory_on_set, publish_files

@@ -79,13 +79,17 @@ def read_status_field(process_id, field_name):
         return int(re.search(field_name + r":\s+(\d+)", status.read())[1])
 
 
-def flip_bit_in_memory(process_id, value):
-    """Flips the lowest bit of the first byte in each copy of `value` in the process's private memory."""
+def flip_bit_in_memory(process_id, value, prepare_copy=lambda descriptor, address: None):
+    """Flips the lowest bit of the first byte in each copy of `value` in the process's private memory.
+
+    Before each flip, `prepare_copy` gets a descriptor of that memory and the address of the copy.
+    """
     copy_count = 0
     with open(f"/proc/{process_id}/mem", "r+b", buffering=0) as memory, open(f"/proc/{process_id}/maps") as maps:
         for addresses in re.findall(r"^(\w+)-(\w+) rw-p", maps.read(), re.MULTILINE):
             begin, end = (int(address, 16) for address in addresses)
             with contextlib.suppress(OSError):  # The process may have unmapped the range.
                 for match in re.finditer(re.escape(value), os.pread(memory.fileno(), end - begin, begin)):
+                    prepare_copy(memory.fileno(), begin + match.start())
                     copy_count += os.pwrite(memory.fileno(), bytes([value[0] ^ 1]), begin + match.start())
     require_timing(copy_count, f"process_id={process_id} has no copy of the value in memory")

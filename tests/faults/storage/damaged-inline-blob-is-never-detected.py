@@ -8,7 +8,7 @@ import signal
 import time
 
 # Properties: seconds=20 timeout=170
-from harness import IS_CONTROL, BridgedCluster, flip_bit_in_memory, log, require, run_test
+from harness import IS_CONTROL, BridgedCluster, flip_bit_in_record, log, require, run_test
 
 VALUE = b"0-acknowledged-attribute-value"
 
@@ -29,7 +29,7 @@ def check_promise():
     )  # A handover has chosen this member, so another will.
     client.publish_file("/file", VALUE + bytes(300 if IS_CONTROL else 0))
     time.sleep(1)
-    flip_bit_in_memory(cluster[damaged_name].process.pid, VALUE)
+    flip_bit_in_record(cluster[damaged_name].process.pid, client.get_inode_number("/file"), VALUE)
     restart_server(cluster, damaged_name)
     report = json.loads(cluster.run_admin("fsck", "--scrub", "--json", is_quiet=True).stdout)
     log("fsck --scrub:", report["result"])

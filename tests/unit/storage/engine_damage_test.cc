@@ -1,4 +1,5 @@
 #include "engine_test_base.h"
+#include "support/index_records.h"
 
 namespace shoal::storage {
 namespace {
@@ -241,9 +242,9 @@ TEST_F(EngineDamageTest, VerifiesAndRepairsAnInlineBlob) {
   commit_on_both({{"Binline", generate(16)}});
   restart_cleanly();
   Index& index = *get_image().get_indexes().begin()->second;
-  std::string value = index.get("Binline")->value_or("");
+  std::string value = read_index_value(index, "Binline");
   value.back() ^= 1;
-  ASSERT_TRUE(index.write(std::array{IndexWrite{"Binline", value}}));
+  ASSERT_TRUE(write_index_value(index, "Binline", value));
   EXPECT_EQ(engine_.read_blob("Binline").code(), ErrorCode::kCorruption);
   engine_.set_peer(peer_);
   EXPECT_EQ(simulation_.run_task(engine_->scrub())->repaired_count, 1U);

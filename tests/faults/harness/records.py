@@ -1,0 +1,46 @@
+"""Changes a record in a server's memory and keeps its checksum valid, as a bug would, so that the replica diverges."""
+import ctypes
+import itertools
+import os
+import struct
+
+from .checks import require_timing
+from .processes import flip_bit_in_memory
+
+MAX_MARGIN_SIZE = 256  # Of a record's other bytes, before and after the value.
+CHECKSUM = struct.Struct(">I")
+SLOT_SHIFT = 48
+
+
+def load_hash_function():
+    function = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    function.argtypes, function.restype = (ctypes.c_char_p, ctypes.c_size_t), ctypes.c_uint32
+    return lambda content: function(content, len(content))
+
+
+def list_record_keys(inode_number):
+    """Returns the keys of a new file's inode and of its first blob, which has the next id."""
+    slot, counter = divmod(inode_number, 1 << SLOT_SHIFT)
+    return [struct.pack(">cQ", b"i", inode_number), struct.pack(">cHQ", b"B", slot, counter + 1)]
+
+
+def flip_bit_in_record(process_id, inode_number, value):
+    """As flip_bit_in_memory, for a `value` in the inode or the inline blob of the file `inode_number`."""
+    hash_bytes = load_hash_function()
+    key_hashes = {hash_bytes(key) for key in list_record_keys(inode_number)}
+    checksum_addresses = []
+
+    def update_checksum(descriptor, address):
+        window_address = address - MAX_MARGIN_SIZE
+        window = os.pread(descriptor, len(value) + 2 * MAX_MARGIN_SIZE, window_address)
+        changed_window = window[:MAX_MARGIN_SIZE] + bytes([value[0] ^ 1]) + window[MAX_MARGIN_SIZE + 1:]
+        ends = range(MAX_MARGIN_SIZE + len(value), len(window) - CHECKSUM.size)
+        for begin, end in itertools.product(range(MAX_MARGIN_SIZE), ends):
+            key_hash = (CHECKSUM.unpack_from(window, end)[0] - hash_bytes(window[begin:end])) % 2**32
+            if key_hash in key_hashes:
+                checksum = (key_hash + hash_bytes(changed_window[begin:end])) % 2**32
+                os.pwrite(descriptor, CHECKSUM.pack(checksum), window_address + end)
+                checksum_addresses.append(window_address + end)
+
+    flip_bit_in_memory(process_id, value, update_checksum)
+    require_timing(checksum_addresses, f"process_id={process_id} has no record with the value in memory")
