@@ -98,6 +98,7 @@ void Applier::apply_entry(const LogEntry& entry) {
     result = node_.state_machine.apply_command(entry.command, payload_sizes_);
   } else if (get_kind(entry) == EntryKind::kMembership) {
     node_.engine.set_applied_record(std::string(entry.command.view()));
+    node_.dropped_entries.apply_membership(entry);
   }
   node_.engine.finish_entry();
   if (!node_.is_running()) return;
@@ -108,6 +109,7 @@ void Applier::apply_entry(const LogEntry& entry) {
     result = entry.index;
   } else if (get_kind(entry) == EntryKind::kMembership) {
     node_.memberships.record_apply(entry.index);
+    if (entry.term == node_.get_term()) node_.rejoin.end_confirmation();
     node_.notify_status_change();
     check_applied_membership(node_);
     if (!node_.is_running()) return;

@@ -17,6 +17,7 @@ struct Vote {
   std::uint64_t incarnation = 0;
   wire::RejoinState rejoin_state = wire::ROLLED_BACK;
   wire::LogLoss log_loss = wire::LOG_LOSS_NONE;
+  bool is_confirmed = false;  // Its proof is an administrator's consent, which covers an invalid last frame.
 };
 
 struct Ballot {
@@ -53,7 +54,17 @@ struct Ballot {
 
   [[nodiscard]] bool has_proven_quorum() const {
     return has_quorum([](const Vote& vote) {
-      return vote.rejoin_state >= wire::PROVEN && vote.log_loss == wire::LOG_LOSS_NONE;
+      return vote.rejoin_state >= wire::PROVEN &&
+             vote.log_loss <= (vote.is_confirmed ? wire::LOG_LOSS_TORN_FRAME : wire::LOG_LOSS_NONE);
+    });
+  }
+
+  // False if a candidate that wins with these votes may lack committed entries.
+  [[nodiscard]] bool proves_complete_log() const {
+    if (std::ssize(granted_votes) == voter_count)
+      return !has_quorum([](const Vote& vote) { return vote.log_loss != wire::LOG_LOSS_NONE; });
+    return has_quorum([](const Vote& vote) {
+      return vote.rejoin_state >= wire::PROVEN && vote.log_loss == wire::LOG_LOSS_NONE && !vote.is_confirmed;
     });
   }
 

@@ -234,7 +234,8 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
     if (is_own_vote_counted) {
       round.ballot.granted_votes[node_.get_id()] = {
           .rejoin_state = node_.rejoin.get_state(),
-          .log_loss = node_.rejoin.get_loss_after(get_last_position(node_.engine))};
+          .log_loss = node_.rejoin.get_loss_after(get_last_position(node_.engine)),
+          .is_confirmed = node_.metadata.get().is_confirmed()};
     }
     round.ballot.lacks_committed_entries = node_.rejoin.lacks_committed_entries();
     if (round.ballot.satisfies(rule) || round.pending_count == 0 || has_timed_out) co_return round.ballot;
@@ -253,7 +254,7 @@ Task<> Election::request_vote(pb::RaftMember member, Round& round) {
   if (!reply) co_return;
   reply_latency_ = node_.loop.now() - send_time;
   const wire::Envelope& envelope = reply->envelope;
-  if (envelope.has_removal_notice()) node_.handle_removal_notice(envelope.removal_notice());
+  if (envelope.has_removal_notice()) node_.handle_removal_notice(envelope);
   greatest_reply_term_ = std::max(greatest_reply_term_, envelope.term());
   node_.rejoin.add_marks(envelope.vote_reply().marks());
   if (!envelope.vote_reply().is_granted()) {
@@ -268,7 +269,8 @@ Task<> Election::request_vote(pb::RaftMember member, Round& round) {
     }
   }
   round.ballot.granted_votes[member.id()] = {envelope.incarnation(), envelope.rejoin_state(),
-                                             envelope.vote_reply().log_loss()};
+                                             envelope.vote_reply().log_loss(),
+                                             envelope.vote_reply().is_confirmed()};
 }
 
 void Election::handle_vote_request(const wire::Envelope& envelope, ReplyPath path) {
@@ -322,6 +324,7 @@ Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, wire::VoteR
   reply.envelope.mutable_vote_reply()->set_is_granted(is_granted);
   reply.envelope.mutable_vote_reply()->set_log_loss(
       node_.rejoin.get_loss_after({request.last_term(), request.last_index()}));
+  reply.envelope.mutable_vote_reply()->set_is_confirmed(node_.metadata.get().is_confirmed());
   node_.rejoin.export_marks(*reply.envelope.mutable_vote_reply()->mutable_marks());
   node_.messenger.reply(std::move(path), std::move(reply));
 }

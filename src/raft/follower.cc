@@ -145,7 +145,9 @@ void Follower::advance_commit_index(LogIndex leader_commit_index) {
 }
 
 void Follower::check_rejoin() {
-  if (stream_.rejoin_index && get_matched_durable_index() >= *stream_.rejoin_index) node_.rejoin.finish();
+  if (!stream_.rejoin_index || get_matched_durable_index() < *stream_.rejoin_index) return;
+  node_.rejoin.finish();
+  node_.rejoin.end_confirmation();
 }
 
 LogIndex Follower::get_matched_durable_index() const {

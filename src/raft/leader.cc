@@ -23,7 +23,9 @@ void Leader::start(const Ballot& ballot) {
   SHOAL_CHECK(get_last_position(node_.engine).term < node_.get_term(),
               "a term has one leader: term={} last_entry_term={}", node_.get_term(),
               get_last_position(node_.engine).term);
-  append_membership(node_.memberships.get_latest());
+  wire::Membership membership = node_.memberships.get_latest();
+  if (!ballot.proves_complete_log()) node_.dropped_entries.record_election(membership);
+  append_membership(std::move(membership));
   quorum_.confirm_voters(ballot, first_index_);
   node_.load_meter.restart_window();
   handle_tick();

@@ -41,6 +41,8 @@ class Leader {
   // The unverified copies `copy_ids` decide no difference between voters.
   void handle_comparison(const pb::ReplicaComparison& comparison, const absl::btree_set<MemberId>& copy_ids);
   [[nodiscard]] bool has_checksum_mismatch() const { return has_checksum_mismatch_; }
+  // True if write checksums differ, and the live voters that agree with this one are no quorum.
+  [[nodiscard]] bool lacks_checksum_quorum() const;
 
   void request_heartbeats() { heartbeats_.request_round(); }
   void announce_handover() { heartbeats_.announce_handover(); }
@@ -62,7 +64,7 @@ class Leader {
   void advance_commit_index();
   void update_service();
 
-  void check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum);
+  void check_write_checksum(RemoteMember& member, const wire::WriteChecksum& checksum);
   [[nodiscard]] bool needs_comparison() const;
   void start_comparison();
   Task<> run_comparison(MemberId learner_id);

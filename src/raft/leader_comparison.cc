@@ -32,8 +32,16 @@ void add_diverged_ids(wire::Membership& membership, std::vector<MemberId> ids) {
 
 }  // namespace
 
-void Leader::check_write_checksum(const RemoteMember& member, const wire::WriteChecksum& checksum) {
-  if (!comparison_.empty() || !node_.applier.get_checksums().differs_from(checksum)) return;
+bool Leader::lacks_checksum_quorum() const {
+  return has_checksum_mismatch_ && !quorum_.get_majority_value(true, false, [](const RemoteMember& member) {
+    return member.is_alive() && !member.contact.has_other_checksum;
+  });
+}
+
+void Leader::check_write_checksum(RemoteMember& member, const wire::WriteChecksum& checksum) {
+  if (!node_.applier.get_checksums().differs_from(checksum)) return;
+  member.contact.has_other_checksum = true;
+  if (!comparison_.empty()) return;
   node_.loop.get_logger().error("raft: {} has another write checksum: first_index={} last_index={}",
                                 member.replicator.get_member().name(), checksum.previous_index() + 1,
                                 checksum.last_index());
@@ -89,6 +97,7 @@ void Leader::handle_comparison(const pb::ReplicaComparison& comparison,
   if (is_disputed && voter_counts.size() < 2) return;
   compared_index_ = comparison.index();
   has_checksum_mismatch_ = false;
+  for (auto& [id, member] : quorum_.get_members()) member.contact.has_other_checksum = false;
 
   std::vector<MemberId> diverged_ids;
   verified_ids_.clear();

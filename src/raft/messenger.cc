@@ -27,6 +27,7 @@ Message Messenger::encode(MemberId recipient_id, Packet packet) const {
   envelope.set_term(node_.get_term());
   envelope.set_incarnation(node_.rejoin.get_incarnation());
   envelope.set_rejoin_state(node_.rejoin.get_state());
+  node_.dropped_entries.export_elections(envelope);
   return encode_message(envelope, std::move(packet.payloads));
 }
 

@@ -25,6 +25,7 @@ Node::Node(Transport& node_transport, StorageEngine& node_engine, StateMachine& 
       rebuild(*this),
       checkpoint_server(*this),
       comparison(*this),
+      dropped_entries(*this),
       load_meter(loop, options),
       link_prober(*this),
       resignation_call_(loop, [this] { finish_resignation(); }),
@@ -142,7 +143,7 @@ void Node::dispatch(Packet packet, ReplyPath path) {
       messenger.reply(std::move(path), {});
       break;
     case wire::Envelope::kRemovalNotice:
-      handle_removal_notice(envelope.removal_notice());
+      handle_removal_notice(envelope);
       break;
     case wire::Envelope::kCheckpointRequest:
       checkpoint_server.handle_request(envelope.checkpoint_request(), std::move(path));
@@ -176,6 +177,7 @@ void Node::handle_leader_message(Packet packet, ReplyPath path) {
   }
   memberships.set_forced(std::nullopt);
   election.handle_leader_message(envelope, path.connection_id);
+  if (!dropped_entries.try_release_log(envelope.uncertain_elections())) return;
   if (envelope.has_heartbeat()) {
     follower.handle_heartbeat(envelope.heartbeat(), std::move(path));
   } else {
@@ -188,7 +190,7 @@ void Node::handle_reply(MemberId member_id, const wire::Envelope& reply) {
     if (leader) leader->handle_other_disk(member_id, reply);
     return;
   }
-  if (reply.has_removal_notice()) return handle_removal_notice(reply.removal_notice());
+  if (reply.has_removal_notice()) return handle_removal_notice(reply);
   observe_term(reply.term());
   if (leader && reply.term() == get_term()) leader->handle_reply(reply);
 }
@@ -299,12 +301,14 @@ Packet Node::create_removal_notice() const {
   return packet;
 }
 
-void Node::handle_removal_notice(const wire::RemovalNotice& notice) {
+void Node::handle_removal_notice(const wire::Envelope& envelope) {
+  const wire::RemovalNotice& notice = envelope.removal_notice();
   if (notice.is_revocation()) return revoke();
   // A later membership may have added this member again.
   const wire::Membership& latest = memberships.get_latest();
   if (!is_running() || std::pair(latest.term(), latest.index()) > std::pair(notice.term(), notice.index()))
     return;
+  if (!dropped_entries.try_release_log(envelope.uncertain_elections())) return;
   loop.get_logger().warn("raft: removed from the group: group_id={} index={}", get_group_id(),
                          notice.index());
   phase_ = Phase::kRemoved;

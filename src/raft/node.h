@@ -5,6 +5,7 @@
 #include "raft/applier.h"
 #include "raft/checkpoint_server.h"
 #include "raft/comparison.h"
+#include "raft/dropped_entries.h"
 #include "raft/election.h"
 #include "raft/follower.h"
 #include "raft/leader.h"
@@ -66,7 +67,7 @@ class Node {
   // Handles the reply to a message that the leader of this term sent to `member_id`.
   void handle_reply(MemberId member_id, const wire::Envelope& reply);
   [[nodiscard]] Packet create_removal_notice() const;
-  void handle_removal_notice(const wire::RemovalNotice& notice);
+  void handle_removal_notice(const wire::Envelope& envelope);
   void notify_status_change();
 
   EventLoop& loop;
@@ -86,6 +87,7 @@ class Node {
   Rebuild rebuild;
   CheckpointServer checkpoint_server;
   Comparison comparison;
+  DroppedEntries dropped_entries;
   LoadMeter load_meter;
   LinkProber link_prober;
   SlowHistory slow_history;

@@ -29,6 +29,8 @@ struct Contact {
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
   bool is_unverified_copy = false;
+  bool has_other_checksum =
+      false;  // A write checksum has differed from the leader's since the last comparison.
   bool is_out_of_space = false;
   wire::Space space;  // total_bytes is 0 if it is unknown.
   wire::Load load;

@@ -106,7 +106,8 @@ bool Rejoin::lacks_committed_entries() const {
 }
 
 void Rejoin::update_host_mark() {
-  if (!has_proof_) return;
+  // A host mark must not make the next start forget that its proof is a confirmation.
+  if (!has_proof_ || node_.metadata.get_durable_sequence() < confirmation_sequence_) return;
   const LogIndex log_index = node_.engine.get_durable_index();
   write_host_mark(node_.options.host_memory, {.member_id = node_.get_id(),
                                               .epoch = node_.metadata.get().epoch(),
@@ -139,9 +140,19 @@ Status Rejoin::confirm_disk() {
   if (has_proof_) return {};
   node_.loop.get_logger().warn("raft: an administrator has confirmed the disk: term={} last_index={}",
                                node_.get_term(), node_.engine.get_last_index());
+  node_.metadata.edit().set_is_confirmed(true);
+  node_.metadata.save();
+  confirmation_sequence_ = node_.metadata.get().sequence();
   accept_proof();
   node_.notify_status_change();
   return {};
+}
+
+void Rejoin::end_confirmation() {
+  if (!node_.metadata.get().is_confirmed() || !has_proof_) return;
+  node_.metadata.edit().clear_is_confirmed();
+  node_.metadata.edit().clear_torn_log_end();
+  node_.metadata.save();
 }
 
 void Rejoin::renew_incarnation() { incarnation_ = node_.loop.generate_random() | 1U; }

@@ -31,8 +31,12 @@ class Rejoin {
   // Sets the host mark to the durable state. Call it before that state is acknowledged or counted, and after
   // a truncation of the log.
   void update_host_mark();
-  // Takes an administrator's word as proof. Fails with kNotPermitted if the disk is known to have lost data.
+  // Takes an administrator's consent as proof, also against an invalid last frame. Fails with kNotPermitted
+  // if the disk is known to have lost data.
   Status confirm_disk();
+  // Requires that the log holds the first entry of the current leader, which records an election that relied
+  // on the confirmation.
+  void end_confirmation();
   // Saves the end of the log, which is about to be discarded. The log must not change meanwhile.
   Task<> save_voting_position();
   // Makes leaders forget what this replica has acknowledged. Its votes still count.
@@ -76,7 +80,8 @@ class Rejoin {
   Node& node_;
   std::uint64_t incarnation_ = 0;
   bool is_rejoining_ = true;
-  bool has_proof_ = false;  // True once rejoined.
+  bool has_proof_ = false;                   // True once rejoined.
+  std::uint64_t confirmation_sequence_ = 0;  // Of the metadata record that has the confirmation.
   Term start_term_ = 0;
   LogIndex start_last_index_ = 0;
   pb::HighWaterMark received_own_mark_;

@@ -122,7 +122,14 @@ Status Replica::confirm_disk(std::uint64_t member_id) {
                     node_->get_id(), member_id);
 }
 
-bool Replica::has_diverged() const { return !node_->metadata.get().divergence().empty(); }
+bool Replica::try_release_log(const raft::UncertainElections& elections) {
+  return node_->dropped_entries.try_release_log(elections);
+}
+
+bool Replica::has_diverged() const {
+  return !node_->metadata.get().divergence().empty() ||
+         (node_->leader && node_->leader->lacks_checksum_quorum());
+}
 
 Task<Result<std::vector<Bytes>>> Replica::read_unapplied_commands() {
   std::vector<Bytes> commands;

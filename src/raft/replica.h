@@ -78,6 +78,9 @@ class Replica final : public ReplicatedLog {
   // Takes an administrator's word that the disk holds all that this replica has acknowledged. Fails with
   // kNotFound if the disk is not `member_id`, and with kNotPermitted if it is known to have lost data.
   Status confirm_disk(std::uint64_t member_id);
+  // Precedes an erasure that the group has not ordered. See DroppedEntries::try_release_log.
+  [[nodiscard]] bool try_release_log(
+      const google::protobuf::RepeatedPtrField<pb::UncertainElection>& elections);
   // Commits a log entry that changes nothing. Fails with kNotLeader on any other member.
   Future<Result<std::any>> propose_empty_entry();
   // Returns the commands of the log that are not applied yet, whether or not they are committed.

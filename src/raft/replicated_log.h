@@ -34,6 +34,8 @@ class StateMachine {
   [[nodiscard]] virtual bool prepare_command(const Bytes& /*command*/) { return true; }
   // Applies one committed command deterministically. The result goes to its proposer.
   virtual std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) = 0;
+  // Applies an entry after which the group may have lost committed entries. Their ids must not be reused.
+  virtual void skip_ids(std::uint64_t /*id_count*/) {}
   // Called once this replica leads and has applied every entry of earlier terms.
   virtual void start_leading() = 0;
   // Called when it no longer leads, before any entry of a later term is applied.

@@ -66,6 +66,10 @@ pb::ReplicaStatus collect_status(const Node& node) {
   const bool needs_proof = node.get_group_id() != 0 || node.election.has_received_vote_request();
   status.set_is_unproven(needs_proof && node.rejoin.get_state() == wire::UNPROVEN);
   status.set_may_lack_committed_entries(!node.leader && node.election.is_blocked_by_loss());
+  status.set_torn_last_index(node.metadata.get().torn_log_end().index());
+  status.set_lacks_marked_entries(node.get_known_leader().id() == 0 && node.rejoin.lacks_committed_entries());
+  if (node.leader) *status.mutable_uncertain_elections() = membership.uncertain_elections();
+  for (const std::string& path : node.engine.get_dropped_entry_files()) status.add_dropped_entry_files(path);
   status.set_divergence(node.metadata.get().divergence());
   status.set_is_disputed(membership.is_disputed());
   status.set_has_checksum_mismatch(node.leader && node.leader->has_checksum_mismatch());

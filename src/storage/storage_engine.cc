@@ -6,6 +6,7 @@
 #include "storage/engine_startup.h"
 #include "storage/generation_manager.h"
 #include "storage/index/index_keys.h"
+#include "storage/log/dropped_entry_files.h"
 #include "storage/scrubber.h"
 #include "storage/space/space_monitor.h"
 
@@ -22,6 +23,7 @@ class Engine final : public StorageEngine {
 
   Status start() {
     context_.keeps_garbage = report_.has_data_loss;
+    SHOAL_TRY(dropped_entry_files_.load_paths());
     SHOAL_ASSIGN(const IndexSize index_size, get_generation().get_unbuffered_index()->measure_size());
     SHOAL_ASSIGN(context_.capacity, measure_capacity(context_.disk, context_.options,
                                                      get_statistics().segment_bytes, index_size));
@@ -95,7 +97,8 @@ class Engine final : public StorageEngine {
       offset = std::min<std::uint64_t>(offset, location->size);
       length = std::min(length, location->size - offset);
       BlobReader& reader = get_generation().get_blob_reader();
-      if (const std::optional<Bytes> blob = reader.find_cached_blob(*location); blob || length == 0) {
+      if (const std::optional<Bytes> blob = reader.find_cached_blob(*location, offset, length);
+          blob || length == 0) {
         promise.set_value(blob ? blob->slice(offset, length) : Bytes());
       } else {
         tasks_.spawn(run_pinned_read(
@@ -165,6 +168,13 @@ class Engine final : public StorageEngine {
                            first_index);
     }
     co_return entries;
+  }
+
+  Task<Status> save_dropped_entries(EntrySelection selection) override {
+    return dropped_entry_files_.save_entries(*this, selection);
+  }
+  [[nodiscard]] const std::vector<std::string>& get_dropped_entry_files() const override {
+    return dropped_entry_files_.get_paths();
   }
 
   [[nodiscard]] const AppliedPosition& get_applied_position() const override {
@@ -312,6 +322,8 @@ class Engine final : public StorageEngine {
       if (context_.has_failed) co_return;
       get_generation().handle_tick(retention_);
       scrubber_.handle_tick();
+      if (listing_task_.empty() && !get_dropped_entry_files().empty())
+        listing_task_.spawn(dropped_entry_files_.refresh_paths());
       if (cleanup_task_.empty()) cleanup_task_.spawn(generations_.remove_obsolete_generations());
     }
   }
@@ -320,10 +332,12 @@ class Engine final : public StorageEngine {
   RecoveryReport report_;
   GenerationManager generations_;
   Scrubber scrubber_{context_, generations_};
+  DroppedEntryFiles dropped_entry_files_{context_};
   LogRetention retention_;
   std::uint64_t write_checksum_ = 0;
   std::uint64_t unmeasured_bytes_ = 0;  // Appended since the last measurement of the disk.
   TaskScope measurement_task_;
+  TaskScope listing_task_;
   TaskScope cleanup_task_;
   TaskScope tasks_;
 };

@@ -33,8 +33,7 @@ struct RecoveryReport {
   // Entries that were synced may be missing, and the applied state may be empty. The metadata record is
   // intact. Reported again after every restart until clear_data_loss is called.
   bool has_data_loss = false;
-  // Upper bound on the entries of a dropped last frame that was invalid without an unwritten sector, or 0.
-  // The frame was damaged after its sync, or torn within a sector.
+  // Upper bound on the entries of an invalid last frame, or 0. The frame was torn, or damaged after its sync.
   LogIndex torn_last_index = 0;
   // Constant for a data directory and different in a copy of it.
   std::uint64_t disk_identity = 0;
@@ -94,6 +93,12 @@ class CheckpointInstaller {
 struct LogRetention {
   LogIndex first_index = 0;
   bool ignore_size_limit = false;
+};
+
+struct EntrySelection {
+  std::uint64_t group_id = 0;  // Only recorded.
+  LogIndex first_index = 0;
+  std::uint8_t kind = 0;
 };
 
 struct StorageSpace {
@@ -179,6 +184,11 @@ class StorageEngine : public Store {
     set_retention({index, ignore_size_limit});
   }
   virtual void set_retention(LogRetention retention) = 0;
+  // Durably copies the log's readable entries that `selection` names to a file, unless there are none. The
+  // log must not change meanwhile. Only an administrator removes the file: erase_storage_engine keeps it.
+  virtual Task<Status> save_dropped_entries(EntrySelection selection) = 0;
+  // The paths of those files in the data directory. Follows a removal within reclaim_interval.
+  [[nodiscard]] virtual const std::vector<std::string>& get_dropped_entry_files() const = 0;
 
   // Applying. After a restart the position may be older than before; the log holds the entries after it.
   [[nodiscard]] virtual const AppliedPosition& get_applied_position() const = 0;

@@ -7,6 +7,7 @@
 #include "base/runtime/host_memory.h"
 #include "cluster/cluster_fixture.h"
 #include "storage/index/rocksdb_index.h"
+#include "support/index_records.h"
 
 namespace shoal {
 namespace {
@@ -89,7 +90,7 @@ class RejoinTest : public ClusterFixture {
     start_node(names[1]);
     ASSERT_TRUE(wait_for_problem(names[0], "rolled-back"));
     ASSERT_TRUE(wait_for_status_text("set 1 needs all its members"));
-    EXPECT_THAT(cluster.run_admin({"confirm-disks"}), FailsWith(1, "waiting_count=1"));
+    EXPECT_THAT(cluster.run_admin({"confirm-disks", "--accept-data-loss"}), FailsWith(1, "waiting_count=1"));
     EXPECT_EQ(cluster.get_status().at("health"), "unavailable");
     ASSERT_THAT(cluster.start(), Succeeds());
     expect_intact_cluster();
@@ -126,8 +127,9 @@ TEST_F(RejoinTest, OneCommandConfirmsTheSetAndTheStoreAfterAReboot) {
   EXPECT_THAT(cluster.run_admin({"status"}),
               AllOf(Prints("the configuration store needs all its members, or `shoal confirm-disks`"),
                     Prints("set 1 needs all its members"), Prints("server-1(unproven)")));
-  EXPECT_THAT(cluster.run_admin({"confirm-disks"}), AllOf(Prints("Confirmed in the configuration store"),
-                                                          Prints("Confirmed in set 1: server-1, server-2")));
+  EXPECT_THAT(cluster.run_admin({"confirm-disks", "--accept-data-loss"}),
+              AllOf(Prints("Confirmed in the configuration store"),
+                    Prints("Confirmed in set 1: server-1, server-2")));
   expect_intact_files();
   ASSERT_THAT(cluster.start(), Succeeds());
   expect_intact_cluster();
@@ -153,7 +155,7 @@ TEST_F(RejoinTest, FsckTakesADivergedMemberOutOfServiceUntilItsDataIsMovedAside)
   for (const std::string& name : names) {
     const auto factory = create_rocksdb_index_factory(get_data_path(name), 4 * kMiB);
     const std::shared_ptr<Index> index = *factory->open_index("index-1");
-    ASSERT_TRUE(index->write(std::array{IndexWrite{"\x01stray", "value"}}) && index->flush());
+    ASSERT_TRUE(write_index_value(*index, "\x01stray", "value") && index->flush());
   }
   ASSERT_THAT(cluster.start(), Succeeds());
   ASSERT_TRUE(cluster.wait_until_healthy());

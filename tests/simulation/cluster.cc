@@ -314,8 +314,8 @@ Task<std::vector<WaitingGroup>> Cluster::confirm_disks() {
   for (const Node* node : list_nodes()) addresses.push_back(node->get_address());
   // Unlike a new command, this process may hold connections from before a power loss. A call replaces them.
   co_await fetch_node_statuses(admin_->get_transport(), addresses, 10s);
-  co_return co_await confirm_waiting_disks(admin_->get_transport(), std::move(addresses),
-                                           /*is_dry_run=*/false);
+  const ConfirmationOptions options{.accepts_data_loss = [](std::uint64_t /*group_id*/) { return true; }};
+  co_return co_await confirm_waiting_disks(admin_->get_transport(), std::move(addresses), options);
 }
 
 void Cluster::expect_no_divergence() {

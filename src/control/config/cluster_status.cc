@@ -5,6 +5,7 @@
 
 #include "control/config/space_planner.h"
 #include "control/config/spare_capacity.h"
+#include "protocol/dropped_entry_warnings.h"
 #include "protocol/member_status.h"
 
 namespace shoal {
@@ -265,6 +266,8 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   for (const auto& [name, server] : configuration.get_servers()) {
     *status.add_servers() = build_server_status(monitor, server);
   }
+  for (const auto& [name, report] : monitor.get_reports())
+    add_dropped_entry_warnings(name, report.heartbeat.replica(), status);
   for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
   add_relay_warning(monitor, status);

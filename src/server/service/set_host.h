@@ -35,6 +35,7 @@ class SetHost final : public StateMachine {
   std::any apply_command(const Bytes& command, std::span<const std::uint32_t> payload_sizes) override {
     return get_service().apply_command(command, payload_sizes);
   }
+  void skip_ids(std::uint64_t id_count) override { get_service().skip_ids(id_count); }
   void start_leading() override { get_service().start_leading(); }
   void stop_leading() override { get_service().stop_leading(); }
   Task<> prepare_handover() override { return get_service().prepare_handover(); }

@@ -73,6 +73,8 @@ class ReplicaSetService final : public SetService {
     return result;
   }
 
+  void skip_ids(std::uint64_t id_count) override { machine_.get_state().skip_ids(id_count); }
+
   void start_leading() override {
     leader_.emplace(machine_, log_, transport_, layout_);
     leader_term_ = log_.get_term();

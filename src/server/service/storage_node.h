@@ -41,6 +41,9 @@ class StorageNode {
     replica_.set_address_overrides(std::move(members));
   }
   void revoke() { replica_.revoke(); }
+  [[nodiscard]] bool try_release_log(const pb::Assignment& assignment) {
+    return replica_.try_release_log(assignment.uncertain_elections());
+  }
   void request_heartbeat();
   void suggest_config_leader(const Address& address);
   Task<> prepare_to_stop();

@@ -113,7 +113,7 @@ class RunningStorageServer final : public StorageServer {
       node_->follow_set(assignment.set(), /*may_bootstrap=*/true);
     }
     if (assignment.is_revoked()) node_->revoke();
-    if (assignment.must_erase()) start_erasing();
+    if (assignment.must_erase() && node_->try_release_log(assignment)) start_erasing();
   }
 
   void save_assigned_set(const pb::Assignment& assignment) {

@@ -137,6 +137,11 @@ void SetState::raise_counters(const pb::SetCounters& counters) {
   }
 }
 
+void SetState::skip_ids(std::uint64_t id_count) {
+  counters_.set_last_id(counters_.last_id() + id_count);
+  put_record(store, make_key(Table::kCounters), counters_);
+}
+
 std::uint64_t SetState::allocate_id() {
   counters_.set_last_id(counters_.last_id() + 1);
   SHOAL_CHECK(get_slot(counters_.last_id()) == 0, "replica set {} has used all ids", set_id_);

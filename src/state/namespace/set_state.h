@@ -48,6 +48,8 @@ class SetState {
     counters_.set_min_move_epoch(std::max(counters_.min_move_epoch(), epoch));
   }
   void record_proxy_clients(bool may_have_clients) { counters_.set_may_have_proxy_clients(may_have_clients); }
+  // As in StateMachine.
+  void skip_ids(std::uint64_t id_count);
   // Returns a number that no owner of this set's slots has returned before.
   std::uint64_t allocate_id();
   InodeId allocate_inode_id(Slot slot) { return get_first_hash(slot) | allocate_id(); }

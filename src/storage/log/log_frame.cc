@@ -14,7 +14,6 @@ constexpr std::size_t kHeaderFieldCount = 9;
 constexpr std::size_t kChecksumOffset = kMagic.size() + kHeaderFieldCount * sizeof(std::uint64_t);
 constexpr std::size_t kHeaderBytes = kChecksumOffset + sizeof(std::uint64_t);
 constexpr std::uint64_t kMaxFrameBytes = 2 * kMaxLogEntryBytes;
-constexpr std::size_t kSectorBytes = 512;
 
 std::string encode_header(const FrameHeader& header, std::uint64_t salt) {
   std::string output;
@@ -71,48 +70,6 @@ Error make_frame_error(const FrameHeader& header, std::string_view problem) {
                     header.position.segment_id, header.position.offset);
 }
 
-bool is_all_zeros(std::string_view input) { return input.find_first_not_of('\0') == std::string_view::npos; }
-
-// Returns an empty range if every block of `payload` is valid.
-std::string_view find_invalid_block(const BlobLocation& location, std::string_view payload) {
-  for (std::size_t offset = 0; offset < payload.size(); offset += kChecksumBlockBytes) {
-    const std::string_view block = payload.substr(offset, kChecksumBlockBytes);
-    if (!verify_blocks(location, offset, block)) return block;
-  }
-  return {};
-}
-
-// Sets `failed_range` to the part of `input` that fails its checksum, if any.
-Result<Frame> decode_frame(const Bytes& input, const FrameHeader& header, std::string_view& failed_range) {
-  if (input.size() < header.frame_size) return make_frame_error(header, "truncated");
-  const Bytes metadata = input.slice(kHeaderBytes, header.metadata_size);
-  if (hash_bytes(metadata.view()) != header.metadata_checksum) {
-    failed_range = metadata.view();
-    return make_frame_error(header, "metadata checksum");
-  }
-
-  Frame frame{.header = header};
-  std::vector<LogEntry> entries;
-  ByteReader reader(metadata);
-  while (reader.has_input()) {
-    entries.push_back(read_entry_metadata(reader, header.first_index + entries.size(), frame.locations));
-  }
-  if (reader.has_failed() || entries.size() != header.entry_count ||
-      place_payloads(frame) != header.frame_size) {
-    return make_frame_error(header, "inconsistent sizes");
-  }
-  auto location = frame.locations.begin();
-  for (LogEntry& entry : entries) {
-    for (Bytes& payload : entry.payloads) {
-      payload = input.slice(location->position.offset - header.position.offset, location->size);
-      failed_range = find_invalid_block(*location++, payload.view());
-      if (!failed_range.empty()) return make_frame_error(header, "payload checksum");
-    }
-    frame.entries.push_back(std::make_shared<const LogEntry>(std::move(entry)));
-  }
-  return frame;
-}
-
 }  // namespace
 
 std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& buffer,
@@ -161,23 +118,32 @@ std::optional<FrameHeader> parse_frame_header(std::string_view input, SegmentPos
   return header;
 }
 
-bool is_header_unwritten(std::string_view input) { return is_all_zeros(input.substr(0, kHeaderBytes)); }
-
 Result<Frame> parse_frame(const Bytes& input, const FrameHeader& header) {
-  std::string_view failed_range;
-  return decode_frame(input, header, failed_range);
-}
-
-bool has_unwritten_sector(const Bytes& input, const FrameHeader& header) {
-  if (input.size() < header.frame_size) return true;
-  std::string_view failed_range;
-  if (decode_frame(input, header, failed_range) || failed_range.empty()) return false;
-  const std::size_t begin = failed_range.data() - input.view().data();
-  for (std::size_t offset = begin / kSectorBytes * kSectorBytes; offset < begin + failed_range.size();
-       offset += kSectorBytes) {
-    if (is_all_zeros(input.view().substr(offset, kSectorBytes))) return true;
+  if (input.size() < header.frame_size) return make_frame_error(header, "truncated");
+  const Bytes metadata = input.slice(kHeaderBytes, header.metadata_size);
+  if (hash_bytes(metadata.view()) != header.metadata_checksum) {
+    return make_frame_error(header, "metadata checksum");
   }
-  return false;
+
+  Frame frame{.header = header};
+  std::vector<LogEntry> entries;
+  ByteReader reader(metadata);
+  while (reader.has_input()) {
+    entries.push_back(read_entry_metadata(reader, header.first_index + entries.size(), frame.locations));
+  }
+  if (reader.has_failed() || entries.size() != header.entry_count ||
+      place_payloads(frame) != header.frame_size) {
+    return make_frame_error(header, "inconsistent sizes");
+  }
+  auto location = frame.locations.begin();
+  for (LogEntry& entry : entries) {
+    for (Bytes& payload : entry.payloads) {
+      payload = input.slice(location->position.offset - header.position.offset, location->size);
+      if (!verify_blocks(*location++, 0, payload.view())) return make_frame_error(header, "payload checksum");
+    }
+    frame.entries.push_back(std::make_shared<const LogEntry>(std::move(entry)));
+  }
+  return frame;
 }
 
 }  // namespace shoal::storage

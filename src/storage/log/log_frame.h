@@ -45,14 +45,7 @@ std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& b
 std::optional<FrameHeader> parse_frame_header(std::string_view input, SegmentPosition position,
                                               std::uint64_t salt);
 
-// True if no header was written at the start of `input`.
-bool is_header_unwritten(std::string_view input);
-
 // `input` starts with the frame of `header`. Verifies every checksum; the entries are slices of `input`.
 Result<Frame> parse_frame(const Bytes& input, const FrameHeader& header);
-
-// True if the frame is invalid in the way that an interrupted write leaves it: the file ends within it, or
-// the first range that fails its checksum overlaps a sector of zeros, as every sector of a new segment is.
-bool has_unwritten_sector(const Bytes& input, const FrameHeader& header);
 
 }  // namespace shoal::storage

@@ -1,6 +1,7 @@
 #include "storage/log/log_recovery.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 #include <map>
 
@@ -8,6 +9,11 @@ namespace shoal::storage {
 namespace {
 
 constexpr std::uint64_t kReadAheadBytes = 2 * kMiB;
+
+bool is_all_zeros(std::string_view block) {
+  static constexpr std::array<char, kDiskBlockSize> kZeros{};
+  return block == std::string_view(kZeros.data(), block.size());
+}
 
 class LogScanner {
  public:
@@ -33,35 +39,29 @@ class LogScanner {
     }
   }
 
-  Result<bool> has_header_after(SegmentPosition end) {
+  // Segments start as zeros, so any other byte after `end` is of an invalid frame. The frame after `end`
+  // starts there or in a new segment.
+  Result<LogRecovery> inspect_tail(SegmentPosition end) {
+    LogRecovery recovery;
     for (const SegmentId segment_id : segment_ids_) {
       if (segment_id < end.segment_id) continue;
-      SegmentPosition position{segment_id, segment_id == end.segment_id ? end.offset + kDiskBlockSize : 0};
-      for (;; position.offset += kDiskBlockSize) {
+      SegmentPosition position{segment_id, segment_id == end.segment_id ? end.offset : 0};
+      for (std::uint64_t frame_end = 0;; position.offset += kDiskBlockSize) {
         SHOAL_ASSIGN(const Bytes block, read_at(position, kDiskBlockSize));
         if (block.empty()) break;
-        if (parse_frame_header(block.view(), position, salt_)) return true;
+        if (const std::optional<FrameHeader> header = parse_frame_header(block.view(), position, salt_)) {
+          if (position != end) return LogRecovery{.has_data_loss = true};
+          frame_end = header->get_end().offset;
+          if (header->entry_count > 0) {
+            recovery.torn_last_index =
+                std::max(recovery.torn_last_index, header->first_index + header->entry_count - 1);
+          }
+        } else if (position.offset >= frame_end && !is_all_zeros(block.view())) {
+          recovery.torn_last_index = std::numeric_limits<LogIndex>::max();
+        }
       }
     }
-    return false;
-  }
-
-  // The frame after `end` starts there or in a new segment. Returns 0 if there is none, or if it is empty or
-  // incomplete.
-  Result<LogIndex> find_torn_last_index(SegmentPosition end) {
-    LogIndex last_index = 0;
-    for (const SegmentId segment_id : segment_ids_) {
-      if (segment_id < end.segment_id) continue;
-      const SegmentPosition position{segment_id, segment_id == end.segment_id ? end.offset : 0};
-      SHOAL_ASSIGN(const Bytes block, read_at(position, kDiskBlockSize));
-      if (is_header_unwritten(block.view())) continue;
-      const std::optional<FrameHeader> header = parse_frame_header(block.view(), position, salt_);
-      if (!header) return std::numeric_limits<LogIndex>::max();
-      SHOAL_ASSIGN(const Bytes content, read_at(position, header->frame_size));
-      if (header->entry_count > 0 && !has_unwritten_sector(content, *header))
-        last_index = std::max(last_index, header->first_index + header->entry_count - 1);
-    }
-    return last_index;
+    return recovery;
   }
 
   [[nodiscard]] bool has_segment(SegmentId segment_id) const {
@@ -115,9 +115,7 @@ Result<LogRecovery> recover_log(SegmentFiles& files, std::span<const SegmentId> 
                                 std::uint64_t salt, LogDirectory& directory) {
   LogScanner scanner(files, segment_ids, salt);
   SHOAL_ASSIGN(const SegmentPosition scan_end, scanner.scan_frames(directory));
-  LogRecovery recovery;
-  SHOAL_ASSIGN(recovery.torn_last_index, scanner.find_torn_last_index(scan_end));
-  SHOAL_ASSIGN(recovery.has_data_loss, scanner.has_header_after(scan_end));
+  SHOAL_ASSIGN(const LogRecovery recovery, scanner.inspect_tail(scan_end));
   const SegmentPosition log_end = directory.get_end_position();
   if (log_end.offset == 0) return recovery;
   if (!scanner.has_segment(log_end.segment_id)) return LogRecovery{.has_data_loss = true};

@@ -1,7 +1,6 @@
 #include "tools/admin/disk_confirmation.h"
 
 #include <algorithm>
-#include <map>
 #include <set>
 
 #include "tools/admin/admin_client.h"
@@ -11,11 +10,6 @@ namespace {
 
 constexpr Duration kCallTimeout = 3s;
 
-struct RunningMember {
-  Address address;
-  std::string name;
-  pb::ReplicaStatus replica;
-};
 using RunningMembers = std::vector<RunningMember>;
 
 bool is_in_service(const pb::ReplicaStatus& replica) {
@@ -39,10 +33,28 @@ bool is_waiting(const RunningMembers& members) {
          });
 }
 
-Status check_confirmation(const RunningMembers& members, const std::set<std::uint64_t>& live_member_ids) {
-  const auto most_recent = std::ranges::max_element(members, {}, [](const RunningMember& member) {
+RunningMembers::const_iterator find_most_recent(const RunningMembers& members) {
+  return std::ranges::max_element(members, {}, [](const RunningMember& member) {
     return std::pair(member.replica.last_term(), member.replica.last_index());
   });
+}
+
+RunningMembers::const_iterator find_running(const RunningMembers& members, const pb::MemberStatus& voter) {
+  return std::ranges::find(members, voter.member().id(),
+                           [](const RunningMember& member) { return member.replica.member_id(); });
+}
+
+std::vector<std::string> list_absent_voters(const RunningMembers& members) {
+  std::vector<std::string> names;
+  for (const pb::MemberStatus& voter : find_most_recent(members)->replica.members()) {
+    if (voter.is_voter() && find_running(members, voter) == members.end())
+      names.push_back(voter.member().name());
+  }
+  return names;
+}
+
+Status check_confirmation(const RunningMembers& members, const std::set<std::uint64_t>& live_member_ids) {
+  const auto most_recent = find_most_recent(members);
   if (most_recent->replica.may_lack_committed_entries())
     return Error{ErrorCode::kNotPermitted, "every running member's log may lack confirmed changes"};
   int voter_count = 0;
@@ -51,8 +63,7 @@ Status check_confirmation(const RunningMembers& members, const std::set<std::uin
   for (const pb::MemberStatus& voter : most_recent->replica.members()) {
     if (!voter.is_voter()) continue;
     ++voter_count;
-    const auto running = std::ranges::find(members, voter.member().id(),
-                                           [](const auto& member) { return member.replica.member_id(); });
+    const auto running = find_running(members, voter);
     if (running != members.end() || live_member_ids.contains(voter.member().id())) ++running_count;
     if (running != members.end() && !running->replica.is_rolled_back())
       intact_ids.insert(voter.member().id());
@@ -73,13 +84,13 @@ Status check_confirmation(const RunningMembers& members, const std::set<std::uin
                     intact_ids.size(), voter_count);
 }
 
-Task<Status> confirm_members(Transport& transport, const RunningMembers& members, bool is_dry_run,
+Task<Status> confirm_members(Transport& transport, const RunningMembers& members,
                              std::vector<std::string>& confirmed_names) {
   for (const RunningMember& member : members) {
     if (!member.replica.is_unproven()) continue;
     pb::NodeRequest request;
     request.set_confirm_disk(member.replica.member_id());
-    if (!is_dry_run) SHOAL_CO_TRY(co_await call_node(transport, member.address, request, kCallTimeout));
+    SHOAL_CO_TRY(co_await call_node(transport, member.address, request, kCallTimeout));
     confirmed_names.push_back(member.name);
   }
   co_return {};
@@ -88,12 +99,13 @@ Task<Status> confirm_members(Transport& transport, const RunningMembers& members
 }  // namespace
 
 Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std::vector<Address> addresses,
-                                                      bool is_dry_run,
-                                                      std::set<std::uint64_t> live_member_ids) {
+                                                      ConfirmationOptions options) {
   const auto nodes = co_await fetch_node_statuses(transport, addresses, kCallTimeout);
-  // A member that answers may be out of service.
-  for (const Result<pb::NodeStatus>& node : nodes) {
-    if (node) live_member_ids.erase(node->replica().member_id());
+  // A server that answers may be out of service, or have another disk.
+  std::set<std::uint64_t> live_member_ids;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (!nodes[index] && options.live_member_ids.contains(addresses[index]))
+      live_member_ids.insert(options.live_member_ids.at(addresses[index]));
   }
   std::map<std::uint64_t, RunningMembers> members_by_group;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -113,10 +125,11 @@ Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std:
   std::vector<WaitingGroup> groups;
   for (const auto& [group_id, members] : members_by_group) {
     if (!is_waiting(members)) continue;
-    WaitingGroup& group = groups.emplace_back(WaitingGroup{.group_id = group_id});
+    WaitingGroup& group = groups.emplace_back(
+        WaitingGroup{.group_id = group_id, .members = members, .absent_names = list_absent_voters(members)});
     group.status = check_confirmation(members, live_member_ids);
-    if (group.status)
-      group.status = co_await confirm_members(transport, members, is_dry_run, group.confirmed_names);
+    if (group.status && options.accepts_data_loss(group_id))
+      group.status = co_await confirm_members(transport, members, group.confirmed_names);
   }
   co_return groups;
 }

@@ -2,26 +2,41 @@
 // proof. It asks the servers directly, so it needs no leader and no configuration store.
 #pragma once
 
-#include <set>
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/runtime/task.h"
+#include "proto/raft.pb.h"
 #include "rpc/transport.h"
 
 namespace shoal {
 
+struct RunningMember {
+  Address address;
+  std::string name;
+  pb::ReplicaStatus replica;
+};
+
 // A group that has no leader, and a member without proof of its disk.
 struct WaitingGroup {
   std::uint64_t group_id = 0;
+  std::vector<RunningMember> members;
+  std::vector<std::string> absent_names;  // Of the voters whose disks are not among `members`.
   std::vector<std::string> confirmed_names;
-  Status status;  // Why the group goes on waiting.
+  Status status;  // Why no confirmation lets the group continue.
+};
+
+struct ConfirmationOptions {
+  // True if the administrator accepts that the group loses what only its absent members hold.
+  std::function<bool(std::uint64_t group_id)> accepts_data_loss;
+  // The disks of the servers that are known to run. A server's own answer takes precedence.
+  std::map<Address, std::uint64_t> live_member_ids;
 };
 
 // Confirms no disk that is known to have lost data, and none in a group that would gain nothing from it.
-// `live_member_ids` are the disks that are known to run even if they do not answer.
 Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std::vector<Address> addresses,
-                                                      bool is_dry_run,
-                                                      std::set<std::uint64_t> live_member_ids = {});
+                                                      ConfirmationOptions options);
 
 }  // namespace shoal

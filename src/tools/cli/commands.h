@@ -19,6 +19,7 @@ void add_bench_command(CLI::App& parent);
 
 // Administration.
 void add_status_commands(CLI::App& parent);
+void add_dump_log_command(CLI::App& parent);
 void add_clients_command(CLI::App& parent);
 void add_top_command(CLI::App& parent);
 void add_fsck_command(CLI::App& parent);

@@ -31,6 +31,7 @@ void add_commands(CLI::App& application) {
 
   // Administration.
   add_status_commands(application);
+  add_dump_log_command(application);
   add_clients_command(application);
   add_top_command(application);
   add_fsck_command(application);

@@ -1,12 +1,16 @@
 // `shoal status`, `counters` and `confirm-disks`. They work while the configuration store is down.
+#include <absl/strings/ascii.h>
+
 #include <cstring>
 #include <map>
 
+#include "protocol/dropped_entry_warnings.h"
 #include "tools/admin/disk_confirmation.h"
 #include "tools/admin/silent_set_check.h"
 #include "tools/admin/status_survey.h"
 #include "tools/cli/admin_command.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/confirmation_output.h"
 #include "tools/cli/member_problems.h"
 #include "tools/cli/status_output.h"
 
@@ -22,6 +26,18 @@ struct StatusOptions {
   bool lists_sets = false;
   bool lists_servers = false;
   bool requires_health = false;
+};
+
+constexpr const char* kStoreName = "store";
+
+struct ConfirmationArguments {
+  bool is_dry_run = false;
+  bool accepts_data_loss = false;
+  std::vector<std::string> group_names;  // Set ids, or kStoreName. Empty for all groups.
+
+  [[nodiscard]] bool selects_group(const std::string& name) const {
+    return group_names.empty() || std::ranges::count(group_names, name) != 0;
+  }
 };
 
 // Puts "server-9" before "server-10".
@@ -71,6 +87,7 @@ Task<> add_config_diagnostics(Transport& transport, pb::ClusterStatus& status) {
   }
   const auto nodes = co_await fetch_node_statuses(transport, addresses, kProbeTimeout);
   for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index]) add_dropped_entry_warnings(addresses[index], nodes[index]->replica(), status);
     if (nodes[index] && nodes[index]->replica().has_diagnostics())
       (*status.mutable_config_diagnostics())[addresses[index]] = nodes[index]->replica().diagnostics();
   }
@@ -151,40 +168,54 @@ Task<Status> show_counters(const AdminContext& context) {
   co_return {};
 }
 
-Task<> confirm_groups(const AdminContext& context, std::vector<Address> addresses, bool is_store,
-                      bool is_dry_run, Json& results, std::set<std::uint64_t> live_member_ids = {}) {
-  const auto groups = co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses),
-                                                     is_dry_run, std::move(live_member_ids));
-  for (const WaitingGroup& group : groups) {
-    const std::string name = is_store ? "the configuration store" : fmt::format("set {}", group.group_id);
-    results.push_back({{"set_id", is_store ? Json() : Json(group.group_id)},
-                       {"confirmed", group.confirmed_names},
-                       {"error", group.status ? Json() : Json(group.status.error().to_string())}});
-    if (context.prints_json) continue;
-    if (!group.confirmed_names.empty())
-      fmt::print("{} in {}: {}\n", is_dry_run ? "Would confirm" : "Confirmed", name,
-                 format_short_list(group.confirmed_names));
-    if (!group.status) fmt::print("Still waiting: {}: {}\n", name, group.status.error().to_string());
+Task<> confirm_groups(const AdminContext& context, const ConfirmationArguments& arguments,
+                      std::vector<Address> addresses, bool is_store, Json& results,
+                      std::map<Address, std::uint64_t> live_member_ids) {
+  const auto is_selected = [&](std::uint64_t group_id) {
+    return arguments.selects_group(is_store ? kStoreName : std::to_string(group_id));
+  };
+  const auto accepts_data_loss = [&](std::uint64_t group_id) {
+    return arguments.accepts_data_loss && !arguments.is_dry_run && is_selected(group_id);
+  };
+  const ConfirmationOptions options{accepts_data_loss, std::move(live_member_ids)};
+  auto groups = co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses), options);
+  for (WaitingGroup& group : groups) {
+    if (!is_selected(group.group_id)) continue;
+    if (group.status && !arguments.accepts_data_loss && !arguments.is_dry_run) {
+      group.status = Error{ErrorCode::kNotPermitted,
+                           "start the absent members with their disks, or pass --accept-data-loss"};
+    }
+    results.push_back(get_waiting_group_json(group, is_store));
+    if (!context.prints_json) print_waiting_group(group, is_store);
   }
 }
 
 // The store comes first, because it may be the only source of the storage servers' addresses.
-Task<Status> confirm_disks(const AdminContext& context, bool is_dry_run) {
+Task<Status> confirm_disks(const AdminContext& context, const ConfirmationArguments& arguments) {
   Json results = Json::array();
+  std::map<Address, std::uint64_t> live_member_ids;
   co_await context.client.discover_store();
-  co_await confirm_groups(context, context.client.get_config_addresses(), /*is_store=*/true, is_dry_run,
-                          results);
-  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await fetch_status(context));
-  std::set<std::uint64_t> live_member_ids;
-  for (const pb::ServerStatus& server : status.servers()) {
-    if (server.is_alive()) live_member_ids.insert(server.server().member_id());
+  co_await confirm_groups(context, arguments, context.client.get_config_addresses(), /*is_store=*/true,
+                          results, live_member_ids);
+  const Result<pb::ClusterStatus> status = co_await fetch_status(context);
+  if (status) {
+    for (const pb::ServerStatus& server : status->servers()) {
+      if (server.is_alive()) live_member_ids[server.server().address()] = server.server().member_id();
+    }
+    co_await confirm_groups(context, arguments, list_server_addresses(*status), /*is_store=*/false, results,
+                            live_member_ids);
+  } else if (results.empty()) {
+    co_return status.error();
   }
-  co_await confirm_groups(context, list_server_addresses(status), /*is_store=*/false, is_dry_run, results,
-                          std::move(live_member_ids));
   if (context.prints_json) {
-    print_json({{"dry_run", is_dry_run}, {"groups", results}});
+    print_json({{"dry_run", arguments.is_dry_run}, {"groups", results}});
   } else if (results.empty()) {
     fmt::print("No disk needs a confirmation.\n");
+  }
+  if (!status) {
+    co_return make_error(status.code(),
+                         "cannot list the sets before the configuration store continues, see --only {}: {}",
+                         kStoreName, status.error().to_string());
   }
   const auto waiting_count =
       std::ranges::count_if(results, [](const Json& group) { return !group["error"].is_null(); });
@@ -210,14 +241,31 @@ void add_status_commands(CLI::App& parent) {
                     {"shoal counters --config admin.toml", "shoal counters --config admin.toml --json"},
                     show_counters, kStatusTimeout);
 
-  const auto is_dry_run = std::make_shared<bool>();
-  add_admin_command(
+  const auto arguments = std::make_shared<ConfirmationArguments>();
+  CLI::App& confirmation = add_admin_command(
       parent, "confirm-disks",
-      "State that no waiting member runs on a restored disk, so that its set continues",
-      {"shoal confirm-disks --config admin.toml --dry-run", "shoal confirm-disks --config admin.toml"},
-      [is_dry_run](const AdminContext& context) { return confirm_disks(context, *is_dry_run); },
-      kConfirmationTimeout)
-      .add_flag("--dry-run", *is_dry_run, "List the disks and confirm none");
+      "Show what a waiting set may lose without its absent member, and let it continue",
+      {"shoal confirm-disks --config admin.toml",
+       "shoal confirm-disks --config admin.toml --accept-data-loss",
+       "shoal confirm-disks --config admin.toml --accept-data-loss --only store,4"},
+      [arguments](const AdminContext& context) { return confirm_disks(context, *arguments); },
+      kConfirmationTimeout);
+  confirmation.add_flag("--accept-data-loss", arguments->accepts_data_loss,
+                        "Confirm the disks, and drop the changes that only absent members hold");
+  confirmation.add_flag("--dry-run", arguments->is_dry_run, "List the disks and confirm none");
+  const auto validate_name = [](const std::string& name) {
+    const bool is_set_id =
+        !name.empty() && name.front() != '0' && std::ranges::all_of(name, absl::ascii_isdigit);
+    return is_set_id || name == kStoreName
+               ? ""
+               : fmt::format("\"{}\" is neither a set id nor {}", name, kStoreName);
+  };
+  confirmation
+      .add_option("--only", arguments->group_names, "Set ids, or store; default: every waiting group")
+      ->delimiter(',')
+      ->type_name("GROUP")
+      ->default_str("")
+      ->check(validate_name);
 }
 
 }  // namespace shoal

@@ -38,7 +38,7 @@ def check_files():
             node.start()
 
     def confirm_disks():
-        cluster.run_admin("confirm-disks", is_quiet=True)
+        cluster.run_admin("confirm-disks", "--accept-data-loss", is_quiet=True)
         return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
 
     require_within(confirm_disks, 120, "the confirmed members have elected a leader")

@@ -22,7 +22,7 @@ def check_promise():
     for node in cluster.list_nodes("server") + cluster.list_store_members()[: 3 if IS_CONTROL else 2]:
         node.start()
     time.sleep(6)
-    if cluster.run_admin("confirm-disks").returncode != 0:
+    if cluster.run_admin("confirm-disks", "--accept-data-loss").returncode != 0:
         return None
     if not wait_until(lambda: cluster.get_status()["config_store"]["available"], 20):
         cluster.run_admin("status")

@@ -25,7 +25,7 @@ def check_promise():
     time.sleep(8)
     cluster.run_admin("status")
     require(all(server["alive"] for server in cluster.get_status()["servers"]), "a server sends no heartbeats")
-    groups = json.loads(cluster.run_admin("confirm-disks", "--json").stdout)["groups"]
+    groups = json.loads(cluster.run_admin("confirm-disks", "--accept-data-loss", "--json").stdout)["groups"]
     if any(group["confirmed"] for group in groups):
         return f"all three members run and send heartbeats, but confirm-disks gave groups={groups}"
 

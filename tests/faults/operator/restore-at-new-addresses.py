@@ -37,7 +37,7 @@ def check_promise():
     if not cluster.wait_until_healthy(90):
         cluster.run_admin("status")
         cluster.run_admin("status", "--servers")
-        cluster.run_admin("confirm-disks")
+        cluster.run_admin("confirm-disks", "--accept-data-loss")
         return "every server runs with its disk, but no set has a leader and the restore does not finish within 90 s"
     log("healthy")
     client = cluster.connect_client()

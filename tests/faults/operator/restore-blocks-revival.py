@@ -32,7 +32,7 @@ def check_promise():
             cluster[name].start()
         time.sleep(10)
         if cluster.run_admin("revive-set", 1, "--accept-data-loss").returncode != 0:
-            cluster.run_admin("confirm-disks")
+            cluster.run_admin("confirm-disks", "--accept-data-loss")
             cluster.run_admin("replace-server", cluster.get_set(2)["servers"][0])
             cluster.run_admin("status")
             return "the restore waits for a leader of set 1, and revive-set waits for the restore"

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "group_fixture.h"
+#include "support/index_records.h"
 
 namespace shoal::raft_test {
 namespace {
@@ -65,7 +66,7 @@ TEST_F(DivergenceTest, CopyOfADivergedFollowerGetsNoVote) {
   // The follower with the lesser id is the first source of a rebuild.
   if (first_follower->member_id > second_follower->member_id) std::swap(first_follower, second_follower);
   for (auto& [name, index] : first_follower->machine.get_disk_image().get_indexes())
-    ASSERT_TRUE(index->write(std::array{IndexWrite{"stray", "value"}}));
+    ASSERT_TRUE(write_index_value(*index, "stray", "value"));
   leader->replica->set_desired_members(
       1, {leader->get_member(), first_follower->get_member(), spare.get_member()});
   EXPECT_TRUE(wait_for_divergence(first_follower));
@@ -126,9 +127,24 @@ TEST_F(DivergenceTest, LeaderInTheMinorityTakesItselfOutOfService) {
   group.write_commands(1);
 }
 
+TEST_F(DivergenceTest, LeaderInTheMinorityServesNothingDuringTheComparison) {
+  leader->state_machine->stray_value = 1;
+  group.write_commands(1);
+  ASSERT_TRUE(group.wait_until([this] { return leader->replica->has_diverged(); }));
+  EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::LEADER);
+  EXPECT_TRUE(wait_for_divergence(leader));
+}
+
+TEST_F(DivergenceTest, LeaderInTheMajorityServesDuringTheComparison) {
+  first_follower->state_machine->stray_value = 1;
+  group.write_commands(1);
+  EXPECT_FALSE(group.wait_until([this] { return leader->replica->has_diverged(); }, 5s));
+  EXPECT_TRUE(has_diverged(first_follower));
+}
+
 TEST_F(DivergenceTest, ComparisonFindsADifferenceThatNoWriteShows) {
   for (auto& [name, index] : leader->machine.get_disk_image().get_indexes())
-    ASSERT_TRUE(index->write(std::array{IndexWrite{"stray", "value"}}));
+    ASSERT_TRUE(write_index_value(*index, "stray", "value"));
   EXPECT_FALSE(simulation.run_task(leader->replica->compare_replicas(/*scrub=*/false))->is_consistent());
   EXPECT_TRUE(has_diverged(leader));
 }

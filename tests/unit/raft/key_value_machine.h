@@ -107,6 +107,8 @@ class KeyValueMachine final : public StateMachine {
     return sequence_number_;
   }
 
+  void skip_ids(std::uint64_t id_count) override { skipped_id_count += id_count; }
+
   void start_leading() override {
     if (std::exchange(is_leading_, true)) checker_.report_violation("start_leading was called twice");
   }
@@ -120,6 +122,7 @@ class KeyValueMachine final : public StateMachine {
   std::uint64_t get_counter(std::uint32_t key) { return read_number(get_counter_key(key)); }
   static std::string get_blob_key(std::uint32_t key) { return fmt::format("{}{}", kBlobKeyPrefix, key); }
 
+  std::uint64_t skipped_id_count = 0;        // Since the process started.
   std::optional<std::uint32_t> unknown_key;  // Commands with this key are unknown.
   std::uint64_t stray_value = 0;             // Unless it is 0, the next command also writes it.
 

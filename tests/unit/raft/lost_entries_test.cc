@@ -16,7 +16,7 @@ class LostEntriesTest : public GroupFixture {
   }
 
   // The leader and the first follower commit one frame, and all lose power. Calls `damage` with the offset of
-  // a block of its payload on that follower, and then confirms the disks of both followers.
+  // a block of its payload on that follower, and then starts both followers.
   void damage_last_frame(absl::FunctionRef<void(simulator::FileContent&, std::uint64_t)> damage) {
     simulation.run_for(1s);
     second_follower->machine.lose_power();
@@ -26,7 +26,22 @@ class LostEntriesTest : public GroupFixture {
     simulator::FileContent& content =
         first_follower->machine.get_disk_image().find_node("segments/1-0000000000000001")->content;
     damage(content, content.list_data_block_offsets().back() - kDiskBlockSize);
+    for (Server* server : {first_follower, second_follower}) group.start(*server);
+  }
+
+  static void erase_sector(simulator::FileContent& content, std::uint64_t offset) {
+    content.write(offset, std::string(512, '\0'));
+    content.sync();
+  }
+
+  // The leader logs an entry that reaches nobody, all lose power, and the followers are confirmed.
+  void drop_last_entry() {
+    simulation.run_for(1s);
+    for (Server* server : {first_follower, second_follower}) server->machine.lose_power();
+    EXPECT_FALSE(simulation.run_task(group.write(*leader, 0, kDiskBlockSize)));
+    leader->machine.lose_power();
     for (Server* server : {first_follower, second_follower}) group.start_and_confirm(*server);
+    group.write_commands(1);
   }
 };
 
@@ -80,24 +95,77 @@ TEST_F(LostEntriesTest, OneCommittedMarkRefutesThreeOldSnapshots) {
   EXPECT_FALSE(has_leader_within(1min));
 }
 
-TEST_F(LostEntriesTest, ConfirmationDoesNotCoverADamagedLastFrame) {
+TEST_F(LostEntriesTest, DamagedLastFrameIsReportedUntilTheThirdMemberReturns) {
   damage_last_frame(
       [](simulator::FileContent& content, std::uint64_t offset) { content.flip_bit(offset, 0); });
   EXPECT_FALSE(has_leader_within(1min));
   first_follower->machine.crash();
   group.start(*first_follower);
   EXPECT_FALSE(has_leader_within(1min));
-  EXPECT_TRUE(second_follower->get_status().may_lack_committed_entries());
+  EXPECT_GT(first_follower->get_status().torn_last_index(), first_follower->get_status().last_index());
   group.start(*leader);
   EXPECT_EQ(group.check_convergence(), "");
+  EXPECT_EQ(first_follower->get_status().torn_last_index(), 0U);
+  EXPECT_EQ(leader->state_machine->skipped_id_count, 0U);
 }
 
-TEST_F(LostEntriesTest, LastFrameWithAnUnwrittenSectorIsNotReported) {
+TEST_F(LostEntriesTest, LastFrameWithASectorOfZerosIsReported) {
+  damage_last_frame(erase_sector);
+  EXPECT_EQ(first_follower->get_status().torn_last_index(), first_follower->get_status().last_index() + 1);
+  EXPECT_EQ(second_follower->get_status().torn_last_index(), 0U);
+}
+
+TEST_F(LostEntriesTest, LastFrameWithAHeaderOfZerosIsReported) {
   damage_last_frame([](simulator::FileContent& content, std::uint64_t offset) {
-    content.write(offset, std::string(512, '\0'));
-    content.sync();
+    erase_sector(content, offset - 2 * kDiskBlockSize);
   });
-  EXPECT_EQ(first_follower->engine->get_recovery_report().torn_last_index, 0U);
+  EXPECT_EQ(first_follower->get_status().torn_last_index(), UINT64_MAX);
+}
+
+TEST_F(LostEntriesTest, ConfirmationSurvivesARestartAndSkipsIdsOnce) {
+  for (Server* server : {leader, first_follower, second_follower}) server->machine.lose_power();
+  for (Server* server : {first_follower, second_follower}) {
+    group.start_and_confirm(*server);
+    simulation.run_for(5s);
+    server->machine.crash();
+  }
+  for (Server* server : {first_follower, second_follower}) group.start(*server);
+  group.write_commands(1);
+  EXPECT_GE(group.wait_for_leader().state_machine->skipped_id_count, std::uint64_t{1} << 32U);
+  simulation.run_for(1s);
+  for (Server* server : {first_follower, second_follower}) server->machine.crash();
+  for (Server* server : {first_follower, second_follower}) group.start(*server);
+  EXPECT_EQ(group.wait_for_leader().get_status().uncertain_elections_size(), 1);
+}
+
+TEST_F(LostEntriesTest, MemberSavesDroppedEntriesBeforeItsTruncation) {
+  drop_last_entry();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    group.start(*leader);
+    EXPECT_EQ(group.check_convergence(), "");
+    EXPECT_EQ(leader->get_status().dropped_entry_files_size(), 1);
+    leader->machine.lose_power();
+  }
+  EXPECT_EQ(first_follower->get_status().dropped_entry_files_size(), 0);
+}
+
+TEST_F(LostEntriesTest, MemberSavesDroppedEntriesBeforeItsRebuild) {
+  drop_last_entry();
+  group.write_commands(100, 16 * kKiB);
+  simulation.run_for(5s);
+  group.start(*leader);
+  EXPECT_EQ(group.check_convergence(), "");
+  EXPECT_GT(leader->get_status().rebuilt_bytes(), 0U);
+  EXPECT_EQ(leader->get_status().dropped_entry_files_size(), 1);
+}
+
+TEST_F(LostEntriesTest, MemberSavesDroppedEntriesBeforeItsRemoval) {
+  drop_last_entry();
+  group.set_desired_members(1, {first_follower, second_follower, &spare});
+  ASSERT_TRUE(group.wait_until([this] { return second_follower->get_status().converged_version() == 1; }));
+  group.start(*leader);
+  ASSERT_TRUE(group.wait_until([this] { return leader->get_status().role() == pb::ReplicaStatus::REMOVED; }));
+  EXPECT_EQ(leader->get_status().dropped_entry_files_size(), 1);
 }
 
 TEST_F(LostEntriesTest, GroupWithoutALeaderSendsNoRemovalNotice) {

@@ -1,0 +1,37 @@
+# `confirm-disks` needs consent, and its loss is recorded
+
+**Problem.** Recovery took an invalid last frame with a sector of zeros for a torn write. One flipped bit in a file that ends in zeros thus
+dropped an acknowledged file after `confirm-disks`. The next file got its inode number, and the third member truncated the last copy.
+
+**Rule.** Any byte other than zero after the last valid frame may have been acknowledged. That includes a frame whose header sector is zeros,
+which the prototype still missed.
+
+| Question | Option | Result |
+|---|---|---|
+| What does such a frame do to a confirmation? | It blocks the election, as before | Under the new rule, a set would need a revival after an ordinary power loss |
+| | The command shows it, and `--accept-data-loss` covers it | Chosen |
+| Does a confirmation without such a frame need the flag? | No | A restored disk and a wholly lost write leave no trace, so that would be a guess |
+| All members run, and two have such a frame | Wait for consent | No member could supply the entry, so waiting saves nothing, and power losses would need an administrator |
+| | Elect, log a warning and skip ids | Chosen. A loss needs damage to both copies of one entry |
+| What does a returning member do with dropped entries? | Become `DIVERGED` | After a power loss under load, the old leader usually has unacknowledged entries, and would be rebuilt for them |
+| | Save them to a file, then rejoin | Chosen. It is `DIVERGED` only if it knows that one was committed |
+| How are ids skipped? | A field in every command, as for revivals | More bytes in every later entry |
+| | While the election's membership entry is applied | Chosen |
+| By how much? | 2^32 | Confirming the same snapshot twice would issue the same ids twice |
+| | 2^32 plus a random 32 bits | Chosen. Two such histories meet only after about a billion ids. A set's 48 bits last for 40,000 skips |
+
+The first design saved entries at the truncation. But a member that returns late is rebuilt, or has been replaced and is erased on the order of
+its peers or of the store. So all three messages carry the elections, and one function guards the log.
+
+**"All its members run" after a rack returned empty.** The command took the disk ids of live servers from the store's records. A new store
+leader answers before it has recorded a server's new disk, so the old disk counted as running. A server's own answer now takes precedence.
+That cause is from reading: `confirm-disks-counts-empty-disk` did not hit the race on the previous release. `DiskConfirmationTest` supplies the stale record.
+
+**Replaced tests.**
+
+| Old | New | Why |
+|---|---|---|
+| `LastFrameWithAnUnwrittenSectorIsNotReported` | `LastFrameWithASectorOfZerosIsReported`, `LastFrameWithAHeaderOfZerosIsReported` | It required the guess |
+| `ConfirmationDoesNotCoverADamagedLastFrame` | `DamagedLastFrameIsReportedUntilTheThirdMemberReturns`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Consent now covers that frame |
+
+The tests that need a confirmation pass `--accept-data-loss`.
