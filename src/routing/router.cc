@@ -70,6 +70,10 @@ SetReply make_reply(const Status& status) {
   return reply;
 }
 
+Error make_recovery_eviction() {
+  return {ErrorCode::kEvicted, "a recovery of the volume has evicted all clients; mount or connect again"};
+}
+
 Router::Router(Transport& transport, VolumeLayout& layout, RouterOptions options)
     : loop_(transport.get_loop()),
       layout_(layout),
@@ -90,6 +94,8 @@ bool Router::address_request(pb::SetRequest& request) const {
   const SlotMap& slot_map = layout_.get_slot_map();
   request.set_volume_id(layout_.get_volume_id());
   request.set_layout_version(layout_.get_version());
+  request.set_recovery_version(options_.recovery_version);
+  if (incarnation_id_) request.set_incarnation_id(*incarnation_id_);
   request.set_clock(std::max(request.clock(), clock_));
   if (session_id_ != 0 && !request.has_opener_session_id() && !request.has_retry_id() &&
       !request.has_resolve())
@@ -106,6 +112,12 @@ bool Router::address_request(pb::SetRequest& request) const {
     request.set_slot_epoch(owner.epoch);
   }
   return true;
+}
+
+void Router::check_incarnation(SetReply& reply) {
+  if (!reply.response.has_incarnation_id()) return;
+  if (!incarnation_id_) incarnation_id_ = reply.response.incarnation_id();
+  if (incarnation_id_ != reply.response.incarnation_id()) reply = make_reply(make_recovery_eviction());
 }
 
 bool Router::is_for_removed_set(const pb::SetRequest& request) const {
@@ -164,6 +176,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
       if (const Status access = locator_.check_not_refused(request.set_id()); !access)
         co_return make_reply(access);
     }
+    check_incarnation(reply);
     observe_clock(reply.response.clock());
     if (delivery) stalled_handoffs_.record_reply(request, reply.get_code(), loop_.now());
     description_sender_.record_attempt(request, reply.response, reply.send_time);

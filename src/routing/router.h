@@ -33,6 +33,7 @@ struct SetReply {
 };
 
 SetReply make_reply(const Status& status);
+Error make_recovery_eviction();
 
 inline bool has_bulk_content(const std::vector<Bytes>& payloads) {
   return !payloads.empty() && payloads.front().size() >= kMinBulkContentSize;
@@ -44,6 +45,7 @@ struct RouterOptions {
   // A read that returns this many bytes of a chunk may be served by any member, for one more round trip.
   std::uint32_t min_replica_read_bytes = 256 * kKiB;
   SeedSource poll_seed_addresses = nullptr;  // If set, a long search for a leader uses its current list.
+  std::uint64_t recovery_version = 0;        // See SetRequest.recovery_version.
 };
 
 struct RouterStatistics {
@@ -132,6 +134,8 @@ class Router {
   Task<SetReply> call(pb::SetRequest request, std::vector<Bytes> payloads);
   // Sets the request's set id and epoch. Returns false if its slots have several owners.
   bool address_request(pb::SetRequest& request) const;
+  // Binds the session to the incarnation of its first reply, and turns a reply of another into an eviction.
+  void check_incarnation(SetReply& reply);
   [[nodiscard]] bool is_for_removed_set(const pb::SetRequest& request) const;
   Task<Result<std::vector<SetReply>>> call_one_owner(SlotSet slots, const RequestFactory& make_request);
 
@@ -146,6 +150,7 @@ class Router {
   // Once it is set, nothing more is sent. A request that was refused with it may have been committed by an
   // earlier attempt, so its transaction must be left to the servers.
   std::optional<Error> eviction_;
+  std::optional<std::uint64_t> incarnation_id_;              // See SetRequest.incarnation_id.
   absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
   LeaderClocks leader_clocks_;
   StalledHandoffs stalled_handoffs_;

@@ -5,6 +5,7 @@
 #include "simulation/failure.h"
 #include "tools/admin/config_server_change.h"
 #include "tools/fsck/fsck.h"
+#include "tools/fsck/volume_repair.h"
 
 namespace shoal::simulation {
 namespace {
@@ -193,8 +194,11 @@ Status Cluster::open_server(Node& node) {
     server = &process.adopt(std::move(opened));
     return {};
   };
-  if (node.is_config_server)
-    return open(node.config_server, ConfigServerOptions{.controller = options_.controller});
+  if (node.is_config_server) {
+    ConfigServerOptions options{.controller = options_.controller};
+    options.controller.repair_volume = fsck::repair_volume;
+    return open(node.config_server, std::move(options));
+  }
   return open(
       node.storage_server,
       StorageServerOptions{.name = node.name, .failure_domain = parse_address(node.get_address())->host});

@@ -7,7 +7,7 @@
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 #include "tools/fsck/fsck.h"
-#include "tools/fsck/name_repair.h"
+#include "tools/fsck/loss_acceptance.h"
 
 namespace shoal::simulation {
 namespace {
@@ -126,6 +126,7 @@ class RevivalTestBed {
     simulation_.run_for(10s);
     expect_value(run_task(cluster.get_admin().call(request)), "reviving a set");
     simulation_.run_for(30s);
+    if (stopped_nodes.empty()) test_bed.wait_for_recovery();
     client = &test_bed.connect_client(fmt::format("reconnected{}", ++revival_count_)).client;
   }
 
@@ -147,25 +148,7 @@ class RevivalTestBed {
     expect_success(client->rename(source, destination), "renaming " + source.name);
   }
 
-  Task<Status> start_repair(Duration timeout = FsckOptions().settle_timeout) {
-    return fsck::repair_names(cluster.get_admin(), {.settle_timeout = timeout, .bucket_count = 1024},
-                              [](const std::string&) {});
-  }
-
-  void run_two_repairs() {
-    std::vector<Task<Status>> repairs;
-    while (repairs.size() < 2) repairs.push_back(start_repair());
-    EventLoop& loop = cluster.get_admin().get_transport().get_loop();
-    for (const Status& status : simulation_.run_task(await_all(loop, std::move(repairs)), 1h)) {
-      if (!status) fail_scenario("a repair failed: {}", status.error().to_string());
-    }
-  }
-
-  // Runs two repairs concurrently, and returns the id of /lost+found.
-  InodeId repair_names() {
-    run_two_repairs();
-    return look_up_inode({kRootInodeId, "lost+found"});
-  }
+  InodeId look_up_lost_and_found() { return look_up_inode({kRootInodeId, "lost+found"}); }
 
   TestBed test_bed;
   Cluster& cluster = test_bed.get_cluster();
@@ -195,9 +178,9 @@ void run_revival_of_widened_home(Simulation& simulation) {
   Client& former_client = *bed.client;
   bed.revive_set();
 
-  std::vector<Location> locations{bed.test_bed.find_name_on_set(directory_id, 2)};
-  if (bed.run_task(former_client.create(locations.front(), {}))) bed.look_up_inode(locations.front());
-  locations = bed.create_files(directory_id, "new", 2 * kWideningThreshold);
+  expect_code(bed.run_task(former_client.create(bed.test_bed.find_name_on_set(directory_id, 2), {})),
+              ErrorCode::kEvicted, "a creation by a client that knows the directory as wide");
+  const std::vector<Location> locations = bed.create_files(directory_id, "new", 2 * kWideningThreshold);
   bed.client = &bed.test_bed.connect_client("reader").client;
   bed.expect_content(locations);
 }
@@ -263,18 +246,19 @@ void run_revival_after_widening_and_move(Simulation& simulation) {
   bed.create_files(directory_id, "lost", kWideningThreshold);
   bed.expect_success(bed.cluster.drain_set(3), "draining a set");
   simulation.run_for(1min);
-  // Set 2 imports slots before the directory's home can send its entries again.
+  // The recovery, and with it the move to set 2, waits for the directory's home.
   const std::uint32_t slot_count = bed.cluster.fetch_status().sets(1).slot_count();
   bed.revive_set(bed.cluster.list_members(1));
-  expect_true(bed.cluster.fetch_status().sets(1).slot_count() > slot_count,
-              "set 2 imported no slots while the directory's home was down");
+  bed.wait_for_warning("start or revive set 1");
+  expect_true(bed.cluster.fetch_status().sets(1).slot_count() == slot_count,
+              "set 2 imported slots during the recovery");
   bed.cluster.start_all_nodes();
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
 }
 
-// Set 2 copies its share of a directory without its survivor. It is revived and drained during the same
-// attempt at widening, which waits for set 3.
+// Set 2 copies its share of a directory without its survivor. It is revived, and its drain is ordered, during
+// the same attempt at widening, which waits for set 3.
 void run_handoff_during_widening_after_revival(Simulation& simulation) {
   RevivalTestBed bed(simulation, 3);
   const InodeId directory_id = bed.create_directory_on_set({kRootInodeId, "wide"}, 1);
@@ -296,8 +280,8 @@ void run_handoff_during_widening_after_revival(Simulation& simulation) {
   const pb::ConfigRequest revival = bed.erase_lost_members(2);
   while (!bed.run_task(bed.cluster.get_admin().call(revival))) simulation.run_for(100ms);
   bed.expect_success(bed.cluster.drain_set(2), "draining a set");
-  expect_true(simulation.run_until([&] { return has_started_move; }, 1min), "no move started");
-  simulation.run_for(500ms);
+  bed.wait_for_warning("restoring the entries of wide directories");
+  expect_true(!has_started_move, "a move started during the recovery");
   pulls.release();
   simulation.run_for(1min);
   expect_true(copy_count == 2, "another attempt finished the widening: copy_count={}", copy_count);
@@ -307,7 +291,7 @@ void run_handoff_during_widening_after_revival(Simulation& simulation) {
 }
 
 // Set 2 takes slots over from set 3 without its survivor. One directory widens before that handoff, and one
-// after it. The revived set attaches to both before it imports the slots again.
+// after it. A client asks the revived set to attach to both while it imports the slots again.
 // With kRevivesSource, set 3 is revived too, from a survivor that has only the first widening.
 template <bool kRevivesSource>
 void run_repeated_import_of_wide_entries(Simulation& simulation) {
@@ -339,8 +323,8 @@ void run_repeated_import_of_wide_entries(Simulation& simulation) {
 
   if (kRevivesSource) bed.revive_set({destination_survivor}, 3);
   bed.revive_set(bed.cluster.list_members(3));
-  for (const Location& location : attaching_locations) bed.create_file(location);
   bed.cluster.start_all_nodes();
+  for (const Location& location : attaching_locations) bed.create_file(location);
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
   for (const Location& location : removed_locations) bed.create_file(location);
@@ -488,7 +472,10 @@ void run_revival_after_unrecorded_move(Simulation& simulation) {
 
 void expect_no_loss_at_destination(RevivalTestBed& bed, const std::vector<Location>& old_locations,
                                    const std::string& content) {
+  const bool has_missed_recovery = bed.cluster.fetch_status().volume().incarnation().version() != 0;
   bed.revive_set();
+  // A survivor that has missed a recovery may lack marks, so intact files become suspect.
+  if (has_missed_recovery) bed.test_bed.accept_losses();
   bed.update_rebalance(false);
   bed.expect_content(old_locations, content);
   const std::vector<Location> locations = bed.create_files(kRootInodeId, "new", 2 * kWideningThreshold);
@@ -634,9 +621,12 @@ void run_fsck_after_lost_write_to_emptied_block(Simulation& simulation) {
   }
   bed.revive_set();
   const std::unique_ptr<OpenFile> file = bed.client->open_file(inode_id);
+  expect_code(bed.run_task(file->read(offset, content.size())), ErrorCode::kIo, "reading a suspect file");
+  expect_true(has_path(bed.check_volume(), "/intact/file"), "fsck omits the damaged file");
+  bed.test_bed.accept_losses();
   const Bytes bytes = expect_value(bed.run_task(file->read(offset, content.size())), "reading a file");
   expect_true(bytes.view() == std::string(content.size(), '\0'), "the revival did not lose the write");
-  expect_true(has_path(bed.check_volume(), "/intact/file"), "fsck omits the damaged file");
+  bed.cluster.expect_clean_fsck();
 }
 
 void run_removal_of_dangling_names(Simulation& simulation) {
@@ -686,9 +676,13 @@ void run_repair_of_split_renames(Simulation& simulation) {
   simulation.run_for(10s);
   bed.revive_set();
   simulation.run_for(10min);  // Every collection of garbage runs.
-  expect_true(bed.check_volume().misnamed_inodes.size() == sources.size(), "a rename was not split");
+  // Its inode may have lost a write that preceded the rename.
+  const FsckReport report = bed.check_volume();
+  expect_true(report.fault_count == 1 && has_path(report, "/intact/duplicate"),
+              "expected one suspect file: fault_count={}", report.fault_count);
+  bed.test_bed.accept_losses();
 
-  const InodeId found_id = bed.repair_names();
+  const InodeId found_id = bed.look_up_lost_and_found();
   bed.cluster.expect_clean_fsck();
   bed.expect_success(bed.client->unlink({intact_id, "link"}), "removing a link");
   bed.expect_success(bed.client->unlink({revived_id, "duplicate"}), "removing one of two names");
@@ -705,9 +699,9 @@ void run_repair_of_split_renames(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
-// Old files get two names and one link, through a lost rename or a lost link count, and lose one name before
-// the repair. Large files are freed by the ClosedFileCollector, and small ones by the GarbageCollector.
-void run_removal_before_repair(Simulation& simulation) {
+// Old files get two names and one link, through a lost rename or a lost link count, and then lose one name.
+// Large files are freed by the ClosedFileCollector, and small ones by the GarbageCollector.
+void run_removal_after_recovery(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
   const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
   const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
@@ -724,6 +718,7 @@ void run_removal_before_repair(Simulation& simulation) {
   simulation.run_for(10s);
   bed.revive_set();
 
+  bed.test_bed.accept_losses();
   bed.create_file({intact_id, "new"});
   bed.rename_entry({intact_id, "new"}, {intact_id, "replaced"});
   for (const Location& location :
@@ -738,18 +733,12 @@ void run_removal_before_repair(Simulation& simulation) {
   bed.cluster.start_all_nodes();
   simulation.run_for(2min);
   bed.expect_content(kept, content);
-  expect_true(bed.check_volume().orphan_count == kept.size() + 1,
-              "the new file was kept, or an old one freed");
-  bed.wait_for_warning("frees no space");
-
-  bed.run_two_repairs();
-  simulation.run_for(2min);
-  bed.expect_content(kept, content);
   const FsckReport report = bed.check_volume();
   expect_true(report.is_clean() && report.orphan_count == 0 && report.file_count == kept.size(),
-              "after the repair: fault_count={} orphan_count={} file_count={}", report.fault_count,
+              "after the removals: fault_count={} orphan_count={} file_count={}", report.fault_count,
               report.orphan_count, report.file_count);
-  expect_true(bed.cluster.fetch_status().warnings().empty(), "the status still has a warning");
+  const pb::ClusterStatus status = bed.cluster.fetch_status();
+  expect_true(status.warnings().empty(), "the status has warnings: {}", fmt::join(status.warnings(), "; "));
 }
 
 // The id counter of set 2 is beyond the id ranges of 8 revivals. One of its files gets two names and one
@@ -780,65 +769,108 @@ void run_revival_with_high_id_counter(Simulation& simulation) {
   simulation.run_for(10s);
   bed.revive_set();
 
+  bed.test_bed.accept_losses();
   bed.expect_success(bed.client->unlink(local), "removing one of two names");
   simulation.run_for(2min);
-  bed.expect_content({remote});
-  bed.run_two_repairs();
   bed.expect_content({remote});
   bed.expect_success(bed.client->unlink(remote), "removing the last name");
   simulation.run_for(2min);
   const FsckReport report = bed.check_volume();
-  expect_true(report.is_clean() && report.file_count == 0, "after the repair: fault_count={} file_count={}",
+  expect_true(report.is_clean() && report.file_count == 0, "after the removals: fault_count={} file_count={}",
               report.fault_count, report.file_count);
 }
 
-// Alternates the name of a file between `source` and `destination` until `is_stopped`.
-Task<Status> rename_repeatedly(Client& client, Location source, Location destination,
-                               const bool& is_stopped) {
-  while (!is_stopped) {
-    SHOAL_CO_TRY(co_await client.rename(source, destination));
-    SHOAL_CO_TRY(co_await client.rename(destination, source));
-  }
-  co_return {};
+// A file may be lost, but must not mix two versions.
+Task<Result<std::string>> read_whole_version(Client& client, std::string path) {
+  SHOAL_CO_ASSIGN(const Attributes attributes, co_await client.lookup_path(path));
+  const std::unique_ptr<OpenFile> file = client.open_file(attributes.inode_id);
+  SHOAL_CO_ASSIGN(const Bytes content, co_await file->read(0, 4 * kChunkSize));
+  expect_true(
+      !content.empty() && content.view().find_first_not_of(content.view().front()) == std::string::npos,
+      "{} is empty or mixes two versions: inode_id={} size={} offset={}", path, attributes.inode_id,
+      content.size(), content.view().find_first_not_of(content.view().substr(0, 1)));
+  co_return std::string(content.view());
 }
 
-Task<Status> run_repair_and_stop(RevivalTestBed& bed, bool& is_stopped) {
-  const Status status = co_await bed.start_repair(10s);
-  is_stopped = true;
-  co_return status;
-}
-
-// A scan can miss a name that is being renamed, so the repair must not free old files on its evidence.
-// Renames of a new file do not matter.
-void run_repair_beside_renames(Simulation& simulation) {
-  RevivalTestBed bed(simulation, 2);
+// The configuration leader, the sets' leaders and other nodes lose power during a recovery, while clients
+// wait for it. The store may also be restored from a backup. With kLosesSurvivor, set 2 loses all three
+// disks.
+template <bool kLosesSurvivor>
+void run_recovery_under_crashes(Simulation& simulation) {
+  simulator::Random& random = simulation.get_random();
+  RevivalTestBed bed(simulation, 3);
+  const std::string new_content(2 * kChunkSize + 100, 'n');
+  const std::vector<Location> locations = bed.create_spread_files(std::string(new_content.size(), 'o'));
   const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
   const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
-  bed.create_file({revived_id, "old"});
-  bed.create_file({intact_id, "undamaged"});
-  bed.stop_survivor(2);
-  bed.rename_entry({revived_id, "old"}, {intact_id, "old"});
-  simulation.run_for(10s);
-  bed.revive_set();
-  bed.expect_success(bed.client->unlink({revived_id, "old"}), "removing one of two names");
-  bed.create_file({intact_id, "new"});
+  const InodeId unnamed_id = bed.create_file({intact_id, "unnamed"});
+  const InodeId published_id = bed.create_file({revived_id, "temporary"}, "");
+  pb::ConfigRequest restore;
+  restore.set_restore_backup(expect_value(bed.run_task(bed.cluster.get_admin().export_backup()), "a backup"));
 
-  for (const std::string name : {"old", "undamaged", "new"}) {
-    // A rename within one set has no intent and leaves no finding, so only the set's counters show it.
-    const Location destination{name == "undamaged" ? intact_id : revived_id, "renamed"};
-    bool is_stopped = false;
-    std::vector<Task<Status>> tasks;
-    tasks.push_back(run_repair_and_stop(bed, is_stopped));
-    tasks.push_back(rename_repeatedly(*bed.client, {intact_id, name}, destination, is_stopped));
-    EventLoop& loop = bed.cluster.get_admin().get_transport().get_loop();
-    const std::vector<Status> statuses = simulation.run_task(await_all(loop, std::move(tasks)), 1h);
-    expect_true(statuses[1].code() == ErrorCode::kOk, "renaming {} failed", name);
-    expect_true(statuses[0].code() == (name == "new" ? ErrorCode::kOk : ErrorCode::kUnavailable),
-                "the repair has another result beside renames of the {} file", name);
-    simulation.run_for(2min);
-    bed.expect_content({{intact_id, "old"}});
+  Node* survivor = bed.stop_survivor(2);
+  std::vector<std::string> paths{"/intact/published"};
+  std::vector<Location> unchanged_locations;
+  for (int index = 0; index < kDirectoryCount; ++index) {
+    paths.push_back(fmt::format("/directory{}/file", index));
+    if (index % 2 == 0) bed.write_file(bed.look_up_inode(locations[index]), new_content);
+    if (index % 2 == 1 && index != kDirectoryCount - 1) unchanged_locations.push_back(locations[index]);
   }
+  bed.write_file(published_id, "nnn");
+  bed.rename_entry({revived_id, "temporary"}, {intact_id, "published"});
+  bed.rename_entry({intact_id, "unnamed"}, {revived_id, "unnamed"});
+  simulation.run_for(10s);
+  if (kLosesSurvivor) Cluster::erase_disk(*survivor);
+  const pb::ConfigRequest revival = bed.erase_lost_members(2);
+  simulation.run_for(10s);
+  expect_value(bed.run_task(bed.cluster.get_admin().call(revival)), "reviving a set");
+
+  int remaining_packet_count = 0;
+  const PacketGate counter(simulation, [&](const SetPacket& packet) {
+    if (packet.request.recovery_version() != 0 || packet.request.has_set_incarnation())
+      --remaining_packet_count;
+    return false;
+  });
+  for (int loss_count = 0; loss_count < 8; ++loss_count) {
+    const ClientConnection reader = bed.test_bed.connect_client(fmt::format("reader{}", loss_count));
+    for (const std::string& path : paths)
+      reader.machine.get_process().spawn(read_whole_version(reader.client, path));
+    remaining_packet_count = 1 + static_cast<int>(random.generate_below(random.choose_value({30, 600})));
+    if (!simulation.run_until([&] { return remaining_packet_count <= 0; }, 30s)) break;
+    const bool restores_store = random.generate_bool(0.1);
+    for (Node* node : bed.cluster.list_nodes()) {
+      if (random.generate_bool()) node->machine.lose_power();
+      if (restores_store && node->is_config_server) Cluster::erase_disk(*node);
+    }
+    bed.cluster.start_all_nodes();
+    if (restores_store)
+      expect_value(bed.run_task(bed.cluster.get_admin().call(restore)), "restoring the store");
+  }
+  bed.cluster.wait_until_healthy();
+  simulation.run_for(1min);  // The readers finish before any loss is accepted.
+
+  expect_code(bed.run_task(bed.client->create({intact_id, "late"}, {})), ErrorCode::kEvicted,
+              "a creation by a client from before the revival");
+  bed.client = &bed.test_bed.connect_client("verifier").client;
+  const FsckReport report = bed.check_volume();
+  expect_true(has_path(report, paths.front()), "fsck omits the file that was published with lost content");
+  for (const std::string& path : paths) {
+    const ErrorCode code = bed.run_task(read_whole_version(*bed.client, path)).code();
+    expect_true(!has_path(report, path) || code == ErrorCode::kIo || code == ErrorCode::kCorruption,
+                "fsck lists {}, but its read does not give EIO", path);
+  }
+  if (!kLosesSurvivor) bed.expect_content(unchanged_locations, std::string(new_content.size(), 'o'));
+  bed.expect_success(
+      fsck::accept_losses(bed.cluster.get_admin(), {"/"}, 1min, [](const std::string&, bool) {}),
+      "accepting the losses");
   bed.cluster.expect_clean_fsck();
+  const Attributes unnamed = expect_value(bed.run_task(bed.client->get_attributes(unnamed_id)), "getattr");
+  expect_true(unnamed.link_count == 1, "the renamed file has link_count={}", unnamed.link_count);
+  for (const Location& location : locations) {
+    if (!bed.run_task(bed.client->lookup(location))) continue;
+    bed.write_file(bed.look_up_inode(location), new_content);
+    bed.expect_content({location}, new_content);
+  }
 }
 
 // The revival closes a cycle of directories, and loses a wide directory into which an old file was moved.
@@ -854,18 +886,22 @@ void run_repair_of_unreachable_trees(Simulation& simulation) {
   bed.rename_entry({intact_id, "outer"}, {inner_id, "outer"});
   const InodeId wide_id = bed.create_directory_on_set({revived_id, "wide"}, 2);
   bed.create_files(wide_id, "lost", 4 * kWideningThreshold);
-  bed.rename_entry({intact_id, "file"}, bed.test_bed.find_name_on_set(wide_id, 1));
+  const Location moved = bed.test_bed.find_name_on_set(wide_id, 1);
+  bed.rename_entry({intact_id, "file"}, moved);
   simulation.run_for(10s);
   bed.revive_set();
 
-  const InodeId found_id = bed.repair_names();
-  bed.expect_content({{found_id, std::to_string(file_id)}});
+  const InodeId found_id = bed.look_up_lost_and_found();
+  expect_true(bed.look_up_inode({found_id, std::to_string(wide_id)}) == wide_id &&
+                  bed.look_up_inode(moved) == file_id,
+              "the lost wide directory lacks its entry");
+  bed.expect_content({moved});
   const InodeId top_id = bed.look_up_inode({found_id, std::to_string(std::min(outer_id, inner_id))});
   bed.look_up_inode({top_id, top_id == outer_id ? "inner" : "outer"});
 }
 
-// The revival closes a cycle of parent ids, although both directories keep their new names. The repair cannot
-// correct the parent id while an old file is being renamed, and must not move either directory.
+// The revival closes a cycle of parent ids, although both directories keep their new names. The repair
+// must not move either directory.
 void run_repair_of_reachable_cycle(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
   const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
@@ -879,46 +915,22 @@ void run_repair_of_reachable_cycle(Simulation& simulation) {
   bed.rename_entry({intact_id, "outer"}, outer);
   simulation.run_for(10s);
   bed.revive_set();
-  expect_true(bed.check_volume().cyclic_directory_ids.contains(outer_id), "the revival closed no cycle");
-
-  bool is_stopped = false;
-  std::vector<Task<Status>> tasks;
-  tasks.push_back(run_repair_and_stop(bed, is_stopped));
-  tasks.push_back(rename_repeatedly(*bed.client, {intact_id, "old"}, {intact_id, "renamed"}, is_stopped));
-  simulation.run_task(await_all(bed.cluster.get_admin().get_transport().get_loop(), std::move(tasks)), 1h);
-  bed.run_two_repairs();
   expect_true(bed.look_up_inode({intact_id, "inner"}) == inner_id && bed.look_up_inode(outer) == outer_id,
               "the repair replaced a directory");
   bed.cluster.expect_clean_fsck();
 }
 
-// A client moves a directory out of a cycle after the repair's check, which gives the other one a path.
-void run_rename_before_cycle_repair(Simulation& simulation) {
+// Nobody can rename an unsuitable /lost+found while the volume is fenced.
+void run_repair_beside_public_lost_and_found(Simulation& simulation) {
   RevivalTestBed bed(simulation, 2);
-  const InodeId intact_id = bed.create_directory_on_set({kRootInodeId, "intact"}, 1);
+  const InodeId public_id = bed.create_directory_on_set({kRootInodeId, "lost+found"}, 1);
   const InodeId revived_id = bed.create_directory_on_set({kRootInodeId, "revived"}, 2);
-  const InodeId outer_id = bed.create_directory_on_set({intact_id, "outer"}, 2);
-  const InodeId inner_id = bed.create_directory_on_set({outer_id, "inner"}, 1);
+  const InodeId file_id = bed.create_file({public_id, "file"});
   bed.stop_survivor(2);
-  bed.rename_entry({outer_id, "inner"}, {revived_id, "inner"});
-  bed.rename_entry({intact_id, "outer"}, {inner_id, "outer"});
+  bed.rename_entry({public_id, "file"}, {revived_id, "file"});
   simulation.run_for(10s);
   bed.revive_set();
-
-  // The repair lists a directory only to find the name that it will move.
-  PacketGate listings(simulation, [](const SetPacket& packet) {
-    return packet.is_request(pb::SetRequest::kListNarrowDirectory);
-  });
-  bool is_stopped = false;
-  bed.cluster.spawn_admin_task(run_repair_and_stop(bed, is_stopped));
-  listings.expect_packet();
-  bed.rename_entry({inner_id, "outer"}, {intact_id, "outer"});
-  listings.release();
-  expect_true(simulation.run_until([&] { return is_stopped; }, 1min), "the repair did not finish");
-  expect_true(bed.look_up_inode({intact_id, "outer"}) == outer_id &&
-                  bed.look_up_inode({outer_id, "inner"}) == inner_id,
-              "the repair replaced a directory");
-  bed.cluster.expect_clean_fsck();
+  bed.expect_content({{bed.look_up_inode({kRootInodeId, "lost+found.1"}), std::to_string(file_id)}});
 }
 
 const DirectedScenarios kScenarios{
@@ -941,11 +953,12 @@ const DirectedScenarios kScenarios{
     {"repeated-import-of-wide-entries", run_repeated_import_of_wide_entries<false>},
     {"repeated-handoff-of-wide-entries", run_repeated_import_of_wide_entries<true>},
     {"repair-of-split-renames", run_repair_of_split_renames},
-    {"removal-before-repair", run_removal_before_repair},
-    {"repair-beside-renames", run_repair_beside_renames},
+    {"removal-after-recovery", run_removal_after_recovery},
+    {"recovery-under-crashes", run_recovery_under_crashes<false>},
+    {"lost-set-under-crashes", run_recovery_under_crashes<true>},
     {"repair-of-unreachable-trees", run_repair_of_unreachable_trees},
+    {"repair-beside-public-lost-and-found", run_repair_beside_public_lost_and_found},
     {"repair-of-reachable-cycle", run_repair_of_reachable_cycle},
-    {"rename-before-cycle-repair", run_rename_before_cycle_repair},
     {"repeated-revival", run_repeated_revival},
     {"fsck-after-lost-content", run_fsck_after_lost_content},
     {"fsck-after-lost-write-to-emptied-block", run_fsck_after_lost_write_to_emptied_block},

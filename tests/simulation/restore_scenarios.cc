@@ -98,6 +98,8 @@ void run_restore_beside_former_members(Simulation& simulation) {
   bed.change_store(
       [&](pb::ConfigRequest& request) { request.mutable_replace_server()->set_server_name(survivor->name); });
   bed.cluster.wait_until_healthy();
+  bed.test_bed.wait_for_recovery();
+  bed.test_bed.accept_losses();
   bed.test_bed.run_burst(10);
   simulation.run_for(5s);
   bed.stop_members(3);

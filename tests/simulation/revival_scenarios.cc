@@ -118,7 +118,6 @@ void run_return_after_revival(Simulation& simulation) {
   simulation.run_for(kOutageDuration);
   expect_value(revive_set(test_bed, lost_nodes), "reviving a set");
   simulation.run_for(random.generate_duration(0ms, 2s));
-  test_bed.get_driver().start_burst(20);
 
   const NodeList unreachable_nodes =
       random.generate_bool() ? cluster.list_config_nodes() : NodeList{members[0]};
@@ -130,8 +129,15 @@ void run_return_after_revival(Simulation& simulation) {
   const auto is_leading = [](const Node* node) {
     return node->get_replica_status().role() == pb::ReplicaStatus::LEADER;
   };
-  expect_true(!simulation.run_until([&] { return std::ranges::any_of(lost_nodes, is_leading); }, 20s),
-              "a former member became leader");
+  const auto expect_no_former_leader = [&](Duration duration) {
+    expect_true(!simulation.run_until([&] { return std::ranges::any_of(lost_nodes, is_leading); }, duration),
+                "a former member became leader");
+  };
+  expect_no_former_leader(20s);
+  test_bed.wait_for_recovery();
+  test_bed.accept_losses();
+  test_bed.get_driver().start_burst(20);
+  expect_no_former_leader(20s);
   simulation.get_network().heal();
   test_bed.verify_convergence();
   for (const Node* node : lost_nodes)
@@ -162,14 +168,32 @@ void run_revival_from_lagging_member(Simulation& simulation) {
       expect_value(revive_set(test_bed, {}), "reviving a set").plan().sets(0).revival();
   expect_true(revival.known_committed_index() > revival.survivor_last_index(), "no loss was reported: {}",
               revival.ShortDebugString());
-  expect_value(simulation.run_task(client.unlink({directory_id, "kept"})), "removing the kept file");
-  expect_code(simulation.run_task(client.unlink({directory_id, "lost"})), ErrorCode::kNotFound,
+  test_bed.wait_for_recovery();
+  expect_code(simulation.run_task(client.unlink({directory_id, "kept"})), ErrorCode::kEvicted,
+              "a removal by a client from before the revival");
+  Client& new_client = test_bed.get_client();
+  expect_value(simulation.run_task(new_client.unlink({directory_id, "kept"})), "removing the kept file");
+  expect_code(simulation.run_task(new_client.unlink({directory_id, "lost"})), ErrorCode::kNotFound,
               "removing the lost file");
   const InodeId new_id =
-      expect_value(simulation.run_task(client.create({directory_id, "lost"}, {})), "creating a file")
+      expect_value(simulation.run_task(new_client.create({directory_id, "lost"}, {})), "creating a file")
           .inode_id;
   expect_true(new_id != lost_id, "inode id {:x} was issued twice", new_id);
-  expect_value(simulation.run_task(client.unlink({directory_id, "lost"})), "removing the new file");
+  expect_value(simulation.run_task(new_client.unlink({directory_id, "lost"})), "removing the new file");
+  test_bed.verify_convergence();
+}
+
+// No member is lost, so every file must stay readable. A set that is added later learns the incarnation.
+void run_requested_recovery(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation));
+  Cluster& cluster = test_bed.get_cluster();
+  test_bed.run_burst(15);
+  pb::ConfigRequest request;
+  request.mutable_start_recovery();
+  expect_value(simulation.run_task(cluster.get_admin().call(request)), "starting a recovery");
+  expect_true(!cluster.fetch_status().is_serving(), "the volume serves during its recovery");
+  test_bed.wait_for_recovery();
+  expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
   test_bed.verify_convergence();
 }
 
@@ -195,6 +219,7 @@ void run_restore_from_last_config_server(Simulation& simulation) {
 const DirectedScenarios kScenarios{{"refused-revival", run_refused_revival},
                                    {"restore-from-last-config-server", run_restore_from_last_config_server},
                                    {"revival-after-quick-return", run_revival_after_quick_return},
+                                   {"requested-recovery", run_requested_recovery},
                                    {"interrupted-revival", run_interrupted_revival},
                                    {"return-after-revival", run_return_after_revival},
                                    {"revival-from-lagging-member", run_revival_from_lagging_member}};

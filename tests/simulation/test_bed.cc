@@ -5,7 +5,7 @@
 #include "simulation/linearizability_checker.h"
 #include "simulation/operation_executor.h"
 #include "simulation/sparse_file_check.h"
-#include "tools/fsck/name_repair.h"
+#include "tools/fsck/loss_acceptance.h"
 
 namespace shoal::simulation {
 namespace {
@@ -31,7 +31,7 @@ TestBed::TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
                  const WorkloadOptions& workload_options)
     : simulation_(simulation),
       cluster_(simulation, cluster_options),
-      connection_(connect_client("client0")),
+      connection_(std::make_unique<ClientConnection>(connect_client("client0"))),
       publish_workload_(simulation.get_random(), create_unrecorded_directory()),
       lock_workload_(simulation.get_random(),
                      workload_options.lock_client_count == 0 ? 0 : create_unrecorded_file()),
@@ -61,7 +61,7 @@ const Operation& TestBed::wait_for_return(const Operation& operation) {
 }
 
 const Operation& TestBed::run_operation(Operation operation) {
-  return wait_for_return(start_operation(connection_, std::move(operation)));
+  return wait_for_return(start_operation(*connection_, std::move(operation)));
 }
 
 const Operation& TestBed::expect_success(Operation operation) {
@@ -142,27 +142,42 @@ void TestBed::read_subtree(InodeId directory_id) {
   }
 }
 
+void TestBed::wait_for_recovery() {
+  const Duration deadline = simulation_.now() + kOperationTimeout;
+  pb::ClusterStatus status = cluster_.fetch_status();
+  for (; !status.recovery_progress().empty(); status = cluster_.fetch_status()) {
+    expect_true(simulation_.now() < deadline, "the recovery did not end: {}", status.recovery_progress());
+    simulation_.run_for(200ms);
+  }
+  const std::uint64_t incarnation_id = status.volume().incarnation().id();
+  if (std::exchange(incarnation_id_, incarnation_id) == incarnation_id) return;
+  connection_ =
+      std::make_unique<ClientConnection>(connect_client(fmt::format("client0-{:x}", incarnation_id)));
+  driver_.reconnect_workers();
+}
+
+void TestBed::accept_losses() {
+  const auto check_path = [](const std::string& path, bool is_removed) {
+    expect_true(!is_removed, "the inode of {} is lost", path);
+  };
+  expect_value(simulation_.run_task(fsck::accept_losses(cluster_.get_admin(), {"/"}, 1min, check_path)),
+               "accepting the losses");
+}
+
 void TestBed::verify_convergence() {
   driver_.wait_until_idle();
 
   // Servers measure their free space periodically.
   simulation_.run_for(2 * cluster_.get_options().storage.reclaim_interval);
-  cluster_.wait_until_healthy();
+  if (cluster_.wait_until_healthy().volume().incarnation().id() != incarnation_id_) {
+    wait_for_recovery();
+    accept_losses();
+  }
   driver_.forbid_errors();
   run_burst(5);
   verify_history();
   cluster_.expect_clean_fsck();
   remove_subtree(kRootInodeId);
-  // The procedure of a revival ends with a repair, before which the files that predate it are not freed.
-  AdminClient& admin = cluster_.get_admin();
-  if (expect_value(simulation_.run_task(admin.fetch_layout()), "fetching the layout").get_revival_count() !=
-      0) {
-    std::string repairs;
-    const auto log_repair = [&repairs](const std::string& message) { repairs += message + "; "; };
-    expect_value(simulation_.run_task(fsck::repair_names(admin, {.bucket_count = 1024}, log_repair), 1h),
-                 "the repair");
-    expect_true(repairs.empty(), "the removals left faults that needed a repair: {}", repairs);
-  }
   expect_space_freed();
   cluster_.expect_clean_fsck();
 }

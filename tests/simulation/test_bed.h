@@ -32,7 +32,7 @@ class TestBed {
   Cluster& get_cluster() { return cluster_; }
   WorkloadDriver& get_driver() { return driver_; }
 
-  Client& get_client() { return connection_.client; }
+  Client& get_client() { return connection_->client; }
 
   // Returns a connected client on a new machine with the address `name`.
   ClientConnection connect_client(const std::string& name, Duration request_timeout = kOperationTimeout);
@@ -55,6 +55,11 @@ class TestBed {
   // Returns a name, never returned before, that belongs to `set_id` if the directory is wide.
   Location find_name_on_set(InodeId directory_id, SetId set_id);
 
+  // Waits for the end of a recovery, if one is running, and replaces the clients that a recovery has evicted.
+  void wait_for_recovery();
+  // Clears all marks, and requires that no name dangles. Even a survivor that has lost nothing cannot prove
+  // that for the last changes.
+  void accept_losses();
   // Reads every name and file, and checks the history so far.
   void verify_history();
   // Requires that no fault is active. Checks that operations succeed, rebalance ends, the history is
@@ -73,8 +78,9 @@ class TestBed {
   Cluster cluster_;
   History history_;
   std::size_t name_count_ = 0;
-  int last_client_index_ = 0;  // Workers have the positive indexes.
-  ClientConnection connection_;
+  int last_client_index_ = 0;         // Workers have the positive indexes.
+  std::uint64_t incarnation_id_ = 0;  // That of connection_ and the workers.
+  std::unique_ptr<ClientConnection> connection_;
   PublishWorkload publish_workload_;
   LockWorkload lock_workload_;
   WorkloadDriver driver_;

@@ -67,6 +67,13 @@ void WorkloadDriver::restart_worker(Worker& worker) {
   start_worker(worker);
 }
 
+void WorkloadDriver::reconnect_workers() {
+  for (Worker& worker : workers_) {
+    worker.machine.crash();
+    start_worker(worker);
+  }
+}
+
 void WorkloadDriver::start_worker(Worker& worker) {
   Client& client = cluster_.start_client(worker.machine, options_.request_timeout);
   simulator::Process& process = worker.machine.get_process();

@@ -46,6 +46,8 @@ class WorkloadDriver {
   void wait_until_idle();
   // Kills the worker's process and starts another, unless too many outcomes are already unknown.
   void restart_worker(Worker& worker);
+  // Gives every worker a new client. Requires that they are idle.
+  void reconnect_workers();
 
   // kNoSpace, kTimeout, kLockExpired and kIo fail the scenario unless they are allowed.
   void allow_error(ErrorCode code) { allowed_errors_.insert(code); }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/common/escape.h"
+#include "control/config/recovery.h"
 #include "control/config/restored_sets.h"
 #include "control/config/set_formation.h"
 #include "control/config/set_revival.h"
@@ -64,7 +65,8 @@ class AdminPlanner {
       const auto smallest = std::ranges::min_element(group, {}, &pb::ServerRecord::capacity_bytes);
       set.set_weight(weight_chooser.choose_weight(smallest->capacity_bytes()));
     }
-    return {};
+    if (change_.sets().empty() || !configuration_.get_volume().has_recovery()) return {};
+    return Error{ErrorCode::kWouldBlock, "only spares can be added until the volume's recovery has ended"};
   }
 
   Status drain_set(const pb::DrainSet& request) {
@@ -101,6 +103,18 @@ class AdminPlanner {
       removed.set_is_added(false);
       removed.set_was_removed(true);
     }
+    return {};
+  }
+
+  Status revive_set(const pb::ConfigRequest& request, std::uint64_t incarnation_id) {
+    SHOAL_TRY(plan_set_revival(monitor_, request.revive_set(), request.dry_run(), change_));
+    plan_recovery(configuration_, incarnation_id, /*checks_all_files=*/false, change_);
+    return {};
+  }
+
+  Status start_recovery(std::uint64_t incarnation_id) {
+    if (!configuration_.get_volume().has_recovery())
+      plan_recovery(configuration_, incarnation_id, /*checks_all_files=*/true, change_);
     return {};
   }
 
@@ -249,22 +263,24 @@ class AdminPlanner {
 }  // namespace
 
 Status plan_admin_change(const ServerMonitor& monitor, const pb::ConfigRequest& request,
-                         std::uint64_t new_volume_id, pb::ConfigurationChange& change) {
+                         std::uint64_t random_id, pb::ConfigurationChange& change) {
   const Configuration& configuration = monitor.get_configuration();
   if (request.has_expected_version() && request.expected_version() != configuration.get_version()) {
     return make_error(ErrorCode::kConflict, "the configuration has changed: expected_version={} version={}",
                       request.expected_version(), configuration.get_version());
   }
   AdminPlanner planner(monitor, change);
-  if (request.has_create_volume()) return planner.create_volume(request.create_volume(), new_volume_id);
+  if (request.has_create_volume()) return planner.create_volume(request.create_volume(), random_id);
   if (request.has_restore_backup()) return planner.restore_backup(request.restore_backup());
   if (!configuration.has_volume()) return Error{ErrorCode::kNotFound, "the volume has not been created"};
   if (configuration.get_volume().is_reconciling()) {
-    // A set that has lost its majority needs these two before the restore can finish.
+    // A set that has lost its majority needs these before the restore can finish.
     if (request.has_revive_set()) {
       change.set_version(get_next_generation(find_max_known_version(monitor)));
-      return plan_set_revival(monitor, request.revive_set(), request.dry_run(), change);
+      return planner.revive_set(request, random_id);
     }
+    if (request.has_drain_set() && is_empty_and_leaderless(monitor, request.drain_set().set_id()))
+      return planner.drain_set(request.drain_set());
     if (request.has_add_servers()) {
       SHOAL_TRY(planner.add_servers(request.add_servers()));
       if (change.sets().empty()) return {};
@@ -276,9 +292,8 @@ Status plan_admin_change(const ServerMonitor& monitor, const pb::ConfigRequest& 
   if (request.has_drain_set()) return planner.drain_set(request.drain_set());
   if (request.has_replace_server()) return planner.replace_server(request.replace_server());
   if (request.has_remove_server()) return planner.remove_server(request.remove_server());
-  if (request.has_revive_set())
-    return plan_set_revival(monitor, request.revive_set(), request.dry_run(), change);
-  if (request.has_record_repair()) return plan_repair_record(configuration, request.record_repair(), change);
+  if (request.has_revive_set()) return planner.revive_set(request, random_id);
+  if (request.has_start_recovery()) return planner.start_recovery(random_id);
   if (request.has_update_rebalance()) return planner.update_rebalance(request.update_rebalance());
   return Error{ErrorCode::kUnsupported, "unknown configuration request"};
 }

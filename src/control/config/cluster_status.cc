@@ -208,12 +208,6 @@ void add_loss_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) 
         "Start any stopped member, or see `shoal revive-set {0} --dry-run`",
         set.id()));
   }
-  const VolumeLayout& layout = monitor.get_configuration().get_layout();
-  if (layout.get_repaired_revival_count() < layout.get_revival_count()) {
-    status.add_warnings(
-        "removing a file from before the last revival frees no space until `shoal fsck --repair` has "
-        "verified the link counts");
-  }
 }
 
 void add_move_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {
@@ -266,8 +260,10 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   for (const auto& [name, server] : configuration.get_servers()) {
     *status.add_servers() = build_server_status(monitor, server);
   }
-  for (const auto& [name, report] : monitor.get_reports())
+  for (const auto& [name, report] : monitor.get_reports()) {
     add_dropped_entry_warnings(name, report.heartbeat.replica(), status);
+    if (!report.heartbeat.replica().dropped_entry_files().empty()) status.set_needs_recovery(true);
+  }
   for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
   add_relay_warning(monitor, status);

@@ -5,9 +5,9 @@
 #include "control/config/admin_changes.h"
 #include "control/config/cluster_status.h"
 #include "control/config/leader_announcer.h"
+#include "control/config/legacy/unrepaired_revival.h"
 #include "control/config/membership_changes.h"
 #include "control/config/reconciler.h"
-#include "control/config/set_revival.h"
 #include "control/config/space_planner.h"
 #include "control/config/stop_check.h"
 #include "protocol/outcome.h"
@@ -46,11 +46,12 @@ Controller::Controller(Transport& transport, Replica& replica, ConfigStore& stor
       replica_(replica),
       store_(store),
       configuration_(store.get_configuration()),
-      options_(options),
-      monitor_(loop_, configuration_, options.liveness_timeout),
+      options_(std::move(options)),
+      monitor_(loop_, configuration_, options_.liveness_timeout),
       clock_(loop_, monitor_),
       updater_(transport, store, monitor_),
-      rebalancer_(transport, store, monitor_, options, [this] { request_pass(); }),
+      rebalancer_(transport, store, monitor_, options_, [this] { request_pass(); }),
+      recovery_(transport, store, options_.repair_volume),
       leader_balancer_(loop_, monitor_),
       store_membership_(transport, replica),
       pass_requested_(loop_) {
@@ -80,6 +81,11 @@ pb::ClusterStatus Controller::build_status() const {
   clock_.add_clock_offsets(status);
   rebalancer_.add_warnings(status);
   store_membership_.add_warnings(status);
+  if (configuration_.get_volume().has_recovery() || has_unrepaired_revival(monitor_)) {
+    status.set_is_serving(false);
+    status.set_recovery_progress(recovery_.describe_progress());
+    status.add_warnings("the volume serves no client until its recovery ends: " + status.recovery_progress());
+  }
   if (const Status checked = store_.get_rollback_detector().check_no_rollback(); !checked) {
     status.set_is_store_rolled_back(true);
     status.add_warnings(checked.error().message);
@@ -227,10 +233,12 @@ Task<Status> Controller::run_pass() {
   }
   updater_.refresh_usage();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
-    plan_uncounted_revival(monitor_, change);
+    if (has_unrepaired_revival(monitor_))
+      plan_recovery(configuration_, loop_.generate_random() | 1U, /*checks_all_files=*/true, change);
     plan_set_repairs(monitor_, options_.replacement_delay, change);
     return Status();
   }));
+  recovery_.follow_configuration();
   co_return co_await rebalancer_.run_pass();
 }
 

@@ -9,6 +9,7 @@
 #include "control/config/leader_balancer.h"
 #include "control/config/plan_checks.h"
 #include "control/config/rebalancer.h"
+#include "control/config/recovery.h"
 #include "control/config/server_monitor.h"
 #include "control/config/server_updater.h"
 #include "control/config/store_membership.h"
@@ -52,6 +53,7 @@ class Controller {
   ClusterClock clock_;
   ServerUpdater updater_;
   Rebalancer rebalancer_;
+  RecoveryRunner recovery_;
   LeaderBalancer leader_balancer_;
   StoreMembership store_membership_;
   int running_change_count_ = 0;

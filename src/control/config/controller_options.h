@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/units.h"
+#include "routing/repair_request.h"
 
 namespace shoal {
 
@@ -16,6 +17,7 @@ struct ControllerOptions {
   Duration batch_interval = 50ms;
   // The period at which the servers' high-water marks are logged, if any has advanced.
   Duration high_water_mark_interval = 10s;
+  RepairFunction repair_volume = nullptr;  // Required for a recovery.
 };
 
 }  // namespace shoal

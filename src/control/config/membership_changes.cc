@@ -93,6 +93,7 @@ class SetRepairPlanner {
     if (set.has_revival()) {
       pb::Revival& revival = *set.mutable_revival();
       revival.clear_survivor();
+      revival.clear_starts_empty();
       revival.clear_revoked_members();
       revival.clear_survivor_last_index();
       revival.clear_known_committed_index();

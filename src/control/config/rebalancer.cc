@@ -86,7 +86,8 @@ void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) 
 }
 
 void Rebalancer::plan_next_moves(pb::ConfigurationChange& change) {
-  if (configuration_.get_volume().rebalance().is_paused()) return;
+  if (configuration_.get_volume().rebalance().is_paused() || configuration_.get_volume().has_recovery())
+    return;
   const std::vector<pb::PlannedMove> planned_moves = configuration_.plan_remaining_moves();
   const bool is_rebalancing = !planned_moves.empty() || !configuration_.get_moves().empty();
   if (!is_rebalancing && !survey_.is_leveling()) move_monitor_.clear_failures();
@@ -238,8 +239,13 @@ Task<bool> Rebalancer::initialize_set(SetId set_id) {
   pb::InitializeSet& initialize = *request.mutable_initialize_set();
   initialize.set_counts_subdirectories(true);
   *initialize.mutable_options() = configuration_.get_volume().options();
+  // A running recovery sends the incarnation itself, in the order of its fences.
+  if (!configuration_.get_volume().has_recovery())
+    *initialize.mutable_incarnation() = configuration_.get_volume().incarnation();
+  // A set that was revived without a survivor adopts its slots as missed moves.
   configuration_.get_layout().get_slot_map().visit(
-      get_owned_slots(set_id), [&](Interval slots, const SlotOwner& owner) {
+      configuration_.find_set(set_id)->has_revival() ? SlotSet() : get_owned_slots(set_id),
+      [&](Interval slots, const SlotOwner& owner) {
         *initialize.add_assignments() = make_assignment(slots, owner);
       });
   const SetReply reply = co_await call_set(set_id, std::move(request));
@@ -348,8 +354,8 @@ bool Rebalancer::can_start_move(SetId set_id) const {
 }
 
 bool Rebalancer::is_paused(const pb::Move& move) const {
-  return configuration_.get_volume().rebalance().is_paused() || is_rebuilding(move.source_set_id()) ||
-         is_rebuilding(move.destination().id());
+  return configuration_.get_volume().rebalance().is_paused() || configuration_.get_volume().has_recovery() ||
+         is_rebuilding(move.source_set_id()) || is_rebuilding(move.destination().id());
 }
 
 SlotSet Rebalancer::get_owned_slots(SetId set_id) const {

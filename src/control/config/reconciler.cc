@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/config/recovery.h"
 #include "control/config/restored_sets.h"
 #include "routing/router.h"
 #include "rpc/message_codec.h"
@@ -63,12 +64,10 @@ class Reconciler {
       for (const auto& assignment : observed.description.identity().assignments()) slot_map.merge(assignment);
       revival_count = std::max(revival_count, observed.description.counters().revival_count());
     }
-    // A revival during the restore got its number before the former store's revivals and repairs were known.
-    const auto has_unfinished_revival = [](const auto& set) { return set.second.revival().has_survivor(); };
-    if (std::ranges::any_of(backup_.get_sets(), has_unfinished_revival)) ++revival_count;
     change.set_version(version_);
     change.mutable_layout()->set_revival_count(revival_count);
     (*change.mutable_volume() = backup_.get_volume()).set_is_reconciling(false);
+    plan_incarnation(change);
     SHOAL_TRY(plan_moves(change));
     SHOAL_TRY(plan_sets(change));
     return plan_assignments(slot_map, change);
@@ -86,8 +85,11 @@ class Reconciler {
     return latest;
   }
 
-  // True for a set that was removed, or whose servers all report that they never bootstrapped it.
+  // True for a set that was removed, that is being removed without a leader, or whose servers all report that
+  // they never bootstrapped it.
   [[nodiscard]] bool is_absent(const pb::ReplicaSet& replica_set) const {
+    const pb::SetRecord* set = backup_.find_set(replica_set.id());
+    if (set != nullptr && set->is_draining() && is_empty_and_leaderless(monitor_, set->id())) return true;
     return std::ranges::all_of(replica_set.servers(), [&](const pb::ServerEndpoint& server) {
       const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(server.name());
       return heartbeat != nullptr && heartbeat->replica().group_id() == 0;
@@ -157,6 +159,34 @@ class Reconciler {
     for (const auto& [set_id, observed] : observed_sets_)
       epoch = std::max(epoch, observed.description.counters().min_move_epoch());
     return epoch;
+  }
+
+  // The sets know better than the backup whether a recovery has ended.
+  void plan_incarnation(pb::ConfigurationChange& change) const {
+    pb::VolumeRecord& volume = *change.mutable_volume();
+    for (const auto& [set_id, observed] : observed_sets_) {
+      const pb::VolumeIncarnation& incarnation = observed.description.identity().incarnation();
+      if (incarnation.version() > volume.incarnation().version()) *volume.mutable_incarnation() = incarnation;
+    }
+    bool needs_recovery = false;
+    bool was_interrupted = false;
+    std::uint64_t repaired_version = 0;
+    for (const auto& [set_id, observed] : observed_sets_) {
+      const pb::SetIdentity& identity = observed.description.identity();
+      was_interrupted |= identity.incarnation().is_fenced();
+      needs_recovery |= identity.has_lost_after() ||
+                        (identity.has_options() && identity.incarnation().id() != volume.incarnation().id());
+      if (!identity.incarnation().is_fenced())
+        repaired_version = std::max(repaired_version, identity.incarnation().version());
+    }
+    if (needs_recovery || was_interrupted) {
+      // The reason for an interrupted recovery is unknown.
+      plan_recovery(backup_, transport_.get_loop().generate_random() | 1U, was_interrupted, change);
+      volume.mutable_recovery()->set_previous_version(repaired_version);
+    } else {
+      volume.clear_recovery();
+      volume.mutable_incarnation()->set_is_fenced(false);
+    }
   }
 
   // A move of the backup that its source is not running has either finished or been fenced.

@@ -116,6 +116,14 @@ void plan_reported_sets(const ServerMonitor& monitor, const VolumeLayout& layout
     change.mutable_layout()->set_version(recorded.get_version());
 }
 
+bool is_empty_and_leaderless(const ServerMonitor& monitor, SetId set_id) {
+  const Configuration& configuration = monitor.get_configuration();
+  const pb::ReplicaSet* replica_set = configuration.get_layout().find_set(set_id);
+  return replica_set != nullptr && monitor.find_leader(*replica_set) == nullptr &&
+         !configuration.get_layout().get_slot_map().group_by_owner(kAllSlots).contains(set_id) &&
+         !configuration.compute_future_slot_map().group_by_owner(kAllSlots).contains(set_id);
+}
+
 void update_member_addresses(const ServerMonitor& monitor,
                              google::protobuf::RepeatedPtrField<pb::RaftMember>& members) {
   for (pb::RaftMember& member : members) {
@@ -129,6 +137,11 @@ pb::ServerUpdate make_reconciling_reply(const ServerMonitor& monitor, const pb::
   const pb::ReplicaStatus& replica = heartbeat.replica();
   pb::ServerUpdate update;
   const pb::SetRecord* set = configuration.find_set(replica.group_id());
+  // The spare that bootstraps a set without a survivor has no group yet.
+  if (const pb::SetRecord* assigned = configuration.find_set_of_member(heartbeat.server().member_id());
+      set == nullptr && assigned != nullptr && assigned->revival().starts_empty()) {
+    set = assigned;
+  }
   if (set == nullptr) return update;
   update.set_volume_id(configuration.get_volume().id());
   for (const pb::MemberStatus& status : replica.members()) *update.add_member_addresses() = status.member();

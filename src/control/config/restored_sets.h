@@ -22,4 +22,8 @@ void update_member_addresses(const ServerMonitor& monitor,
 // leader: its members' addresses and its revival, with the moves that the survivor may have missed.
 pb::ServerUpdate make_reconciling_reply(const ServerMonitor& monitor, const pb::Heartbeat& heartbeat);
 
+// True if set `set_id` has no leader, and the configuration gives it neither a slot nor an incoming move. A
+// restore removes such a set if it is draining and the other sets own every slot.
+bool is_empty_and_leaderless(const ServerMonitor& monitor, SetId set_id);
+
 }  // namespace shoal

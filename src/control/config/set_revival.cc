@@ -7,7 +7,6 @@
 
 #include "base/common/escape.h"
 #include "control/config/set_formation.h"
-#include "protocol/revivals.h"
 #include "raft/ballot.h"
 
 namespace shoal {
@@ -42,7 +41,7 @@ class RevivalPlanner {
   }
 
   [[nodiscard]] Status check_majority_is_lost() const {
-    if (survivor_ == nullptr) return make_refusal("no running member has any of its data");
+    if (survivor_ == nullptr) return check_no_replica_remains();
     const pb::ReplicaStatus& replica = survivor_->replica();
     if (monitor_.find_leader(set_.id()) != nullptr || replica.has_leader())
       return make_refusal("it has a leader");
@@ -102,8 +101,13 @@ class RevivalPlanner {
     revival.set_version(version);
     if (const auto& moves = monitor_.get_configuration().get_moves(); moves.contains(set.id()))
       *revival.mutable_unfinished_move() = moves.at(set.id());
-    *set.add_members() = *revival.mutable_survivor() = make_member(survivor_->server());
-    revival.set_survivor_last_index(survivor_->replica().last_index());
+    if (survivor_ != nullptr) {
+      *set.add_members() = make_member(survivor_->server());
+      revival.set_survivor_last_index(survivor_->replica().last_index());
+    } else {
+      revival.set_starts_empty(true);
+      set.set_is_initialized(false);
+    }
     set.set_membership_version(version);
     for (const pb::RaftMember& member : set_.members()) {
       if (set.members_size() < kReplicaCount && is_pending_replacement(member)) *set.add_members() = member;
@@ -117,17 +121,31 @@ class RevivalPlanner {
           choose_spare(monitor_, set, "", {}, /*allows_shared_domain=*/true);
       if (!spare) {
         return make_refusal(
-            fmt::format("it needs two live spares, and {}. Start the lost servers with empty data "
-                        "directories, or add others "
-                        "with `shoal add-servers --spares 2`",
+            fmt::format("it needs {0} live spares, and {1}. Start the lost servers with empty data "
+                        "directories, or add others with `shoal add-servers --spares {0}`",
+                        survivor_ == nullptr ? kReplicaCount : kReplicaCount - 1,
                         spare.code() == ErrorCode::kNoSpace ? spare.error().message : "has fewer"));
       }
       replace_member(set, 0, **spare, version);
     }
+    *revival.mutable_survivor() = set.members(0);
     return set;
   }
 
  private:
+  // A damaged or diverged replica may still hold data that can be salvaged.
+  [[nodiscard]] Status check_no_replica_remains() const {
+    for (const auto& [name, report] : monitor_.get_reports()) {
+      if (report.heartbeat.replica().group_id() != set_.id() || monitor_.find_heartbeat(name) == nullptr)
+        continue;
+      return make_refusal(
+          fmt::format("no running member has a usable log. To start the set empty, first erase "
+                      "the data directory of {}",
+                      name));
+    }
+    return {};
+  }
+
   void add_member(const pb::RaftMember& member) {
     if (std::ranges::count(members_, member.id(), &pb::RaftMember::id) == 0) members_.push_back(member);
   }
@@ -143,7 +161,8 @@ class RevivalPlanner {
   // majority.
   [[nodiscard]] bool is_pending_replacement(const pb::RaftMember& member) const {
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member);
-    return heartbeat != nullptr && heartbeat != survivor_ && !is_voter(survivor_->replica(), member.id());
+    return heartbeat != nullptr && heartbeat != survivor_ &&
+           (survivor_ == nullptr || !is_voter(survivor_->replica(), member.id()));
   }
 
   void consider_survivor(const pb::Heartbeat* heartbeat) {
@@ -178,36 +197,12 @@ Status plan_set_revival(const ServerMonitor& monitor, const pb::ReviveSet& reque
   SHOAL_TRY(
       planner.check_silent_members({request.lost_server_names().begin(), request.lost_server_names().end()}));
   SHOAL_ASSIGN(*change.add_sets(), planner.create_record(change.version()));
-  change.mutable_layout()->set_revival_count(monitor.get_configuration().get_layout().get_revival_count() +
-                                             1);
   if (is_dry_run || request.accepts_data_loss()) return {};
-  return make_error(ErrorCode::kNotPermitted,
-                    "reviving set {} loses every confirmed change that its survivor lacks: read the output "
-                    "of --dry-run, then pass --accept-data-loss",
-                    set->id());
-}
-
-void plan_uncounted_revival(const ServerMonitor& monitor, pb::ConfigurationChange& change) {
-  const Configuration& configuration = monitor.get_configuration();
-  const auto was_revived = [](const auto& set) { return set.second.revival().version() != 0; };
-  std::uint64_t revival_count = std::ranges::any_of(configuration.get_sets(), was_revived) ? 1 : 0;
-  for (const auto& [name, report] : monitor.get_reports()) {
-    if (report.heartbeat.volume_id() == configuration.get_volume().id())
-      revival_count = std::max(revival_count, std::min(report.heartbeat.revival_count(), kMaxRevivalCount));
-  }
-  if (revival_count > configuration.get_layout().get_revival_count())
-    change.mutable_layout()->set_revival_count(revival_count);
-}
-
-Status plan_repair_record(const Configuration& configuration, std::uint64_t revival_count,
-                          pb::ConfigurationChange& change) {
-  const std::uint64_t max_count = configuration.get_layout().get_revival_count();
-  if (revival_count > max_count) {
-    return make_error(ErrorCode::kInvalidArgument, "a repair names revival {}, but the volume has had {}",
-                      revival_count, max_count);
-  }
-  change.mutable_layout()->set_repaired_revival_count(revival_count);
-  return {};
+  return make_error(
+      ErrorCode::kNotPermitted,
+      "reviving set {} loses {}: read the output of --dry-run, then pass --accept-data-loss", set->id(),
+      change.sets(0).revival().starts_empty() ? "all its data"
+                                              : "every confirmed change that its survivor lacks");
 }
 
 }  // namespace shoal

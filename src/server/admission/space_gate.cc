@@ -105,7 +105,7 @@ bool may_compactions_free(const SetState& state, Timestamp clock, std::int64_t b
 }  // namespace
 
 std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  if (request.import_batch().uses_reserve()) return 0;
+  if (request.import_batch().uses_reserve() || request.recovery_version() != 0) return 0;
   if (payloads.empty() && !request.has_import_batch())
     return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size() +
                                                            get_acl_size(request))
@@ -290,8 +290,8 @@ Status SpaceGate::admit_to_reserve(const pb::SetRequest& request) {
   const StorageSpace space = context_.log.get_space();
   // A copy of the whole index fits.
   if (space.writable_bytes >= 0) return {};
-  const RecordCopies copies =
-      estimate_record_copies(context_.state, request, context_.get_unrepaired_revival());
+  if (request.recovery_version() != 0) return {};
+  const RecordCopies copies = estimate_record_copies(context_.state, request, /*unrepaired_revival=*/0);
   const std::int64_t reserve_bytes = get_reserve_bytes(space);
   const std::int64_t growth_bytes = space.usable_bytes + reserve_bytes / kReserveBytesPerGrowthByte;
   if (growth_bytes < 0 && !copies.drops_link && may_enlarge_index(request))

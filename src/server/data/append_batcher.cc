@@ -142,6 +142,8 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
       if (batch.size() > 1) item->request.clear_lease_interest();
       if (staged->offset() < kChunkSize)
         first_chunk_part.push_back(item->payloads.front().slice(0, kChunkSize - staged->offset()));
+      // See StripeState.chunks_changed_at.
+      item->request.set_clock(std::max(item->request.clock(), context_.router.get_clock()));
       staged->set_is_last(item == batch.back());
       *plan.mutable_staged_append() = *staged;
       staged->set_offset(staged->offset() + item->request.append().length());

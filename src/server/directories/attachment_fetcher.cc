@@ -1,7 +1,6 @@
 #include "server/directories/attachment_fetcher.h"
 
 #include "routing/reachability.h"
-#include "server/directories/entry_restoration.h"
 
 namespace shoal {
 
@@ -34,8 +33,6 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id) 
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;
   }
-  // Once this set is attached, lost entries cannot be told from removed ones.
-  if (reply.response.widened_at() != 0) SHOAL_CO_TRY(co_await restore_entries(context_, directory_id));
   co_return attachment;
 }
 

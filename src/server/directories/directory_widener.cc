@@ -193,23 +193,20 @@ Task<> DirectoryWidener::run_replication_checks() {
   is_checking_replication_ = false;
 }
 
-Task<Status> DirectoryWidener::wait_until_replicated(InodeId directory_id) {
-  pb::SetRequest request;
-  request.set_restore_entries(directory_id);
-  for (std::uint64_t revival_count = 0;;) {
-    if (revival_count != context_.layout.get_revival_count()) {
-      revival_count = context_.layout.get_revival_count();
-      SHOAL_CO_TRY(co_await context_.router.call_owners(kAllSlots, request));
-    }
+// A recovery copies the entries again to a revived set, so a check that overlaps one proves nothing.
+Task<> DirectoryWidener::wait_until_replicated() {
+  while (true) {
+    co_await context_.wait_until_unfenced();
+    const std::uint64_t incarnation_version = context_.state.get_incarnation().version();
     Future<bool> result = replication_waiters_.emplace_back(context_.loop).get_future();
     if (!std::exchange(is_checking_replication_, true)) tasks_.spawn(run_replication_checks());
     const bool is_replicated = co_await std::move(result);
-    if (is_replicated && revival_count == context_.layout.get_revival_count()) co_return {};
+    if (is_replicated && incarnation_version == context_.state.get_incarnation().version()) co_return;
   }
 }
 
 Task<Status> DirectoryWidener::remove_obsolete_entries(InodeId directory_id) {
-  SHOAL_CO_TRY(co_await wait_until_replicated(directory_id));
+  co_await wait_until_replicated();
   while (has_obsolete_entries(context_.state, directory_id)) {
     if (!may_remove_narrow_entries(context_.state, directory_id)) co_return ErrorCode::kConflict;
     pb::SetCommand command;

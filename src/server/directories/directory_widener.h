@@ -65,7 +65,7 @@ class DirectoryWidener {
   Task<Status> copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
                           pb::ListingCursor start);
   // Returns once every replica of every set has its share of the directory's former narrow entries.
-  Task<Status> wait_until_replicated(InodeId directory_id);
+  Task<> wait_until_replicated();
   Task<> run_replication_checks();
   Task<Status> remove_obsolete_entries(InodeId directory_id);
   Task<Status> revoke_entry_leases(InodeId directory_id);

@@ -74,9 +74,10 @@ Task<Status> ChunkCollector::apply_fence(const pb::ReadChunk& read) {
 }
 
 Task<> ChunkCollector::process_files(bool are_removed) {
-  co_await context_.wait_for_verified_ownership();
   for (std::string cursor;;) {
     if (cursor.empty()) co_await processing_requested_.wait_for(kProcessingPeriod);
+    // To a recovery, an unfinished write is evidence of a loss.
+    co_await context_.wait_until_unfenced();
     if (cursor.empty() && !are_removed) pending_appends_.remove_ended_appends();
     std::vector<Task<Status>> files;
     std::size_t key_count = 0;
@@ -124,6 +125,7 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
   SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes)));
+  command.mutable_request()->set_clock(context_.router.get_clock());
   command.mutable_finish_truncation()->set_inode_id(inode_id);
   command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));

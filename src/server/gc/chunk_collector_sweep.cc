@@ -26,7 +26,9 @@ Task<> ChunkCollector::check_changed_chunks() {
 Task<> ChunkCollector::sweep_chunks() {
   for (std::optional<Timestamp> swept_acquisition_time;;) {
     co_await sleep_for(context_.loop, kCheckPeriod);
-    const Timestamp acquisition_time = context_.state.get_identity().last_acquired_at();
+    // A revival of any set can lose inodes.
+    const Timestamp acquisition_time = std::max(context_.state.get_identity().last_acquired_at(),
+                                                context_.state.get_counters().revival_count_changed_at());
     if (std::exchange(swept_acquisition_time, acquisition_time) == acquisition_time) continue;
     // With a random start, terms that are shorter than a sweep still cover every slot in time.
     const std::string start =

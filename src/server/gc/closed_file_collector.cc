@@ -6,7 +6,6 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/protocol_limits.h"
-#include "protocol/revivals.h"
 #include "protocol/stripes.h"
 #include "rpc/message_codec.h"
 #include "state/namespace/inodes.h"
@@ -83,7 +82,6 @@ Task<> ClosedFileCollector::run_rounds() {
     expire_recent_removals();
     absl::erase_if(polls_, [&](const auto& poll) { return now - poll.second.sent_at > kOrphanGracePeriod; });
     co_await forget_removed_orphans();
-    update_unrepaired_revival();
     co_await remove_orphans(poll_sessions(select_candidates()));
   }
 }
@@ -99,8 +97,7 @@ bool ClosedFileCollector::find_orphans() {
   const auto add_orphan = [&](std::string_view key, std::string_view /*value*/) {
     cursor_ = std::string(key) + '\0';
     const InodeId inode_id = parse_inode_id(key);
-    if (state.owns(get_slot(inode_id)) && !orphans_.contains(inode_id) &&
-        !predates_revival(inode_id, unrepaired_revival_)) {
+    if (state.owns(get_slot(inode_id)) && !orphans_.contains(inode_id)) {
       const Result<pb::Inode> inode = get_inode(state, inode_id);
       const std::uint64_t size = inode ? inode->attributes().size() : 0;
       const Orphan orphan{.unlinked_at = read_big_endian<Timestamp>(key, 1),
@@ -142,15 +139,6 @@ Task<> ClosedFileCollector::forget_removed_orphans() {
     if (++read_count % kBatchKeyCount == 0) co_await sleep_for(context_.loop, 1ms);
   }
   record_removals(removed_ids);
-}
-
-void ClosedFileCollector::update_unrepaired_revival() {
-  const std::uint64_t revival = context_.get_unrepaired_revival();
-  if (std::exchange(unrepaired_revival_, revival) == revival) return;
-  orphans_.clear();
-  closed_times_.clear();
-  cursor_ = make_key(Table::kOrphan);
-  scanned_clock_ = 0;
 }
 
 std::vector<InodeId> ClosedFileCollector::select_candidates() {

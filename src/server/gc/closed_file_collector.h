@@ -73,8 +73,6 @@ class ClosedFileCollector {
   bool find_orphans();
   void expire_recent_removals();
   Task<> forget_removed_orphans();
-  // Reads the orphan records again after a revival or its repair.
-  void update_unrepaired_revival();
   // Updates unlinked_space_. Returns no orphan if their space is not worth the polls.
   std::vector<InodeId> select_candidates();
   // Polls the sessions that may have one of `candidates` open, and returns the other candidates.
@@ -87,8 +85,7 @@ class ClosedFileCollector {
   GarbageCollector& garbage_collector_;
   ChunkCollector& chunk_collector_;
   const FileUseLog& uses_;
-  std::uint64_t unrepaired_revival_ = context_.get_unrepaired_revival();
-  absl::btree_map<InodeId, Orphan> orphans_;  // Without those that predate unrepaired_revival_.
+  absl::btree_map<InodeId, Orphan> orphans_;
   std::string cursor_ = make_key(Table::kOrphan);
   Timestamp scanned_clock_ = 0;     // No record followed the cursor at this clock value.
   Timestamp last_acquired_at_ = 0;  // Acquired slots bring records before the cursor.

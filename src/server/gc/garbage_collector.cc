@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "protocol/protocol_limits.h"
-#include "protocol/revivals.h"
 #include "server/gc/decision_collector.h"
 #include "server/gc/file_use_log.h"
 #include "state/namespace/garbage.h"
@@ -91,6 +90,8 @@ Timestamp GarbageCollector::get_past_clock(Duration age) const {
 
 Task<Status> GarbageCollector::remove_keys(std::vector<std::string> keys, Timestamp retry_floor) {
   for (std::size_t index = 0; index < keys.size();) {
+    // An unlinked file may have a name that the recovery has yet to find.
+    if (context_.is_fenced()) co_return ErrorCode::kUnavailable;
     pb::SetCommand command;
     pb::CollectGarbage& garbage = *command.mutable_collect_garbage();
     garbage.set_retry_floor(retry_floor);
@@ -138,9 +139,7 @@ Task<Status> GarbageCollector::collect_orphans() {
   const Timestamp deadline = get_past_clock(kOrphanGracePeriod);
   const Timestamp last_acquired_at = context_.state.get_identity().last_acquired_at();
   if (deadline == 0 || deadline < last_acquired_at) co_return {};
-  const std::uint64_t revival = context_.get_unrepaired_revival();
-  if (std::exchange(unrepaired_revival_, revival) != revival || orphan_cursor_set_at_ <= last_acquired_at)
-    orphan_cursor_ = make_key(Table::kOrphan);
+  if (orphan_cursor_set_at_ <= last_acquired_at) orphan_cursor_ = make_key(Table::kOrphan);
   SHOAL_CO_TRY(co_await context_.log.confirm_leadership());
   // Unanswered requests can fill a holder's connection, so its renewals may not have arrived.
   if (context_.loop.now() < reads_blocked_at_ + kOrphanGracePeriod) co_return {};
@@ -149,9 +148,7 @@ Task<Status> GarbageCollector::collect_orphans() {
   std::string first_kept_key = end;
   const auto is_closed = [&](std::string_view key, std::string_view /*value*/) {
     const InodeId inode_id = parse_inode_id(key);
-    if (predates_revival(inode_id, revival)) return false;
-    if (!may_be_open(inode_id) && context_.get_unrepaired_revival() == revival &&
-        context_.state.get_identity().last_acquired_at() == last_acquired_at) {
+    if (!may_be_open(inode_id) && context_.state.get_identity().last_acquired_at() == last_acquired_at) {
       return true;
     }
     if (key < first_kept_key) first_kept_key = key;

@@ -46,11 +46,9 @@ class GarbageCollector {
   MonotonicTime reads_blocked_at_ = MonotonicTime::min();  // The last sample at which no read was answered.
   // By epoch: the slots of a move to this set, and the last sample at which the layout had not recorded it.
   absl::btree_map<std::uint64_t, std::pair<SlotSet, MonotonicTime>> unrecorded_moves_;
-  // No orphan record below this key remains, unless slots were acquired after it was set, or its inode
-  // predates unrepaired_revival_.
+  // No orphan record below this key remains, unless slots were acquired after it was set.
   std::string orphan_cursor_;
   Timestamp orphan_cursor_set_at_ = 0;
-  std::uint64_t unrepaired_revival_ = 0;
   MonotonicTime last_decision_round_time_ = context_.loop.now();
   TaskScope tasks_;
 };

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "server/directories/entry_restoration.h"
 #include "state/migration/export_blobs.h"
 #include "state/migration/missed_moves.h"
 
@@ -251,17 +250,6 @@ Task<Status> MoveSender::send_batch() {
 
 Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_id) {
   if (!transfer_.progress.scan_finished()) co_return {};
-  // The destination cannot restore the entries that this set's revival has lost. The next batch sends them.
-  if (const Timestamp acquired_at = context_.state.get_identity().last_acquired_at();
-      context_.log.get_revival_version() != 0 && restored_acquisition_time_ != acquired_at) {
-    const Status restored = co_await restore_all_entries(context_);
-    if (!restored) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot restore the wide entries of revived set {}: {}",
-                           context_.state.get_set_id(), restored.error().to_string());
-    }
-    restored_acquisition_time_ = acquired_at;
-    co_return {};
-  }
   const std::uint64_t sent_change_id = transfer_.progress.change_id();
   if (sent_change_id < batch_change_id) {
     const std::uint64_t change_count = context_.moves.get_last_change_id() - sent_change_id;

@@ -42,7 +42,9 @@ class MoveSender {
   };
 
   [[nodiscard]] bool is_transferred(const pb::Move& move) const;
-  [[nodiscard]] bool is_paused() const { return context_.loop.now() >= copy_deadline_; }
+  [[nodiscard]] bool is_paused() const {
+    return context_.loop.now() >= copy_deadline_ || context_.is_fenced();
+  }
   [[nodiscard]] bool is_in_phase(pb::MovePhase phase) const;
   Task<Status> apply_order(const pb::SetRequest& request);
   Task<> run_outgoing_moves();
@@ -76,8 +78,6 @@ class MoveSender {
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
-  // The set's last_acquired_at at the start of the last successful restore_all_entries.
-  std::optional<Timestamp> restored_acquisition_time_;
   TaskScope tasks_;
 };
 

@@ -31,9 +31,6 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 // The removal may yet fail, so the home gets the time of this set's last change before its record is removed.
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const InodeId directory_id = call.request.detach_directory();
-  // The share of a revived set may be empty only because its entries are not yet restored.
-  if (leader.context.log.get_revival_version() != 0)
-    SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
   SHOAL_CO_ASSIGN(const Timestamp timestamp, get_last_change(leader.context.state, directory_id));
   if (timestamp != 0) {
     pb::SetRequest report;

@@ -42,7 +42,7 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return scan_records(context.state, request.scan_records(), context.response);
 }
 
-// A later describe_set then reports the revival, from which fsck learns that entries may need restoration.
+// A revived set may have records of slots that it has handed off.
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (!leader.context.is_ownership_verified()) co_return ErrorCode::kUnavailable;
   co_return co_await serve_read(leader, call);

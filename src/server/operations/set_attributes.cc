@@ -19,6 +19,8 @@ Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.s
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
   SHOAL_TRY(validate_file_size(request.set_attributes().size()));
+  SHOAL_TRY(require(!request.set_attributes().has_mark_suspect() || request.recovery_version() != 0,
+                    "mark_suspect needs a recovery_version"));
   return validate_acl_sizes(request.set_attributes());
 }
 
@@ -32,7 +34,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
                                                changes.has_gid() || changes.has_access_acl() ||
                                                changes.has_default_acl(),
                         .may_change_directory = true};
-  if (changes.has_size()) reads.add_block_map(changes.inode_id());
+  if (changes.has_size() || changes.has_mark_suspect()) reads.add_block_map(changes.inode_id());
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {

@@ -1,6 +1,7 @@
 #include "server/service/leader_context.h"
 
 #include "rpc/message_codec.h"
+#include "server/legacy/unrepaired_revival.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/logical_clock.h"
 #include "state/namespace/records.h"
@@ -42,10 +43,21 @@ Task<> LeaderContext::wait_for_verified_ownership() {
   while (!is_ownership_verified()) co_await command_applied.wait();
 }
 
-std::uint64_t LeaderContext::get_unrepaired_revival() const {
-  const std::uint64_t revival_count =
-      std::max(layout.get_revival_count(), state.get_counters().revival_count());
-  return revival_count > layout.get_repaired_revival_count() ? revival_count : 0;
+bool LeaderContext::is_awaiting_recovery() const {
+  const std::uint64_t revival_version = log.get_revival_version();
+  // A revival by an earlier release has no lost_after.
+  return revival_version > state.get_incarnation().version() &&
+         (revival_version > state.get_counters().revival_version() || state.get_identity().has_lost_after());
+}
+
+bool LeaderContext::is_fenced() const {
+  return state.get_incarnation().is_fenced() || is_awaiting_recovery() ||
+         has_unrepaired_revival(state, layout);
+}
+
+Task<> LeaderContext::wait_until_unfenced() {
+  // A new layout can end the fence of an earlier release's revival, and applies no command.
+  while (is_fenced()) co_await command_applied.wait_for(1s);
 }
 
 Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,

@@ -20,9 +20,11 @@ struct LeaderContext {
   // False from a revival until the log records that no other set owns a slot that the state has.
   [[nodiscard]] bool is_ownership_verified();
   Task<> wait_for_verified_ownership();
-  // Returns the number of the last revival, or 0 if a repair has followed it. An orphan that predates it may
-  // still have a name, and must not be removed.
-  [[nodiscard]] std::uint64_t get_unrepaired_revival() const;
+  // True from a revival until its recovery has fenced every intact set and then this one.
+  [[nodiscard]] bool is_awaiting_recovery() const;
+  // True until a recovery ends. The set then serves no client, frees no file and copies no slot.
+  [[nodiscard]] bool is_fenced() const;
+  Task<> wait_until_unfenced();
 
   // Returns the state machine's response, or the log's error as its outcome. A command that depends on the
   // ownership of slots first waits until that is verified, and so does call_mutation.

@@ -90,11 +90,6 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
 Task<Status> SetLeader::wait_until_readable(const pb::SetRequest& request) {
   while (true) {
     SHOAL_CO_TRY(co_await gate.wait_until_runnable(request, true));
-    SHOAL_CO_ASSIGN(const InodeId directory_id, restoration_gate.find_unrestored_directory(request));
-    if (directory_id != 0) {
-      SHOAL_CO_TRY(co_await restoration_gate.restore_directory(directory_id));
-      continue;
-    }
     const auto leased_keys = find_lease_conflicts(context.state, request);
     if (leased_keys.empty()) co_return {};
     SHOAL_CO_TRY(co_await leases.remove_marks({leased_keys.begin(), leased_keys.end()}));

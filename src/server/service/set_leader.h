@@ -11,7 +11,6 @@
 #include "server/directories/directory_widener.h"
 #include "server/directories/move_announcer.h"
 #include "server/directories/replacement_batcher.h"
-#include "server/directories/restoration_gate.h"
 #include "server/gc/chunk_collector.h"
 #include "server/gc/closed_file_collector.h"
 #include "server/gc/garbage_collector.h"
@@ -45,14 +44,13 @@ class SetLeader {
   SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
 
   Task<> handle_request(LeaderCall& call);
-  // Waits until no transaction and no lease blocks the read `request`, and its entries are restored.
+  // Waits until no transaction and no lease blocks the read `request`.
   Task<Status> wait_until_readable(const pb::SetRequest& request);
   void handle_applied_command();
   void record_handle_renewal(const LeaderCall& call);
 
   LeaderContext context;
   RequestGate gate;
-  RestorationGate restoration_gate{context};
   FileUseLog file_uses;
   LeaseManager leases;
   LeaseProxy proxy;

@@ -15,6 +15,7 @@
 #include "server/service/operation.h"
 #include "server/service/record_prefetch.h"
 #include "server/service/record_reads.h"
+#include "server/service/recovery_fence.h"
 #include "server/service/scan_scheduler.h"
 #include "server/service/set_leader.h"
 
@@ -206,8 +207,11 @@ class ReplicaSetService final : public SetService {
     if (status && is_for_this_set(*request)) traffic_.record_request(peer, *request, start_time);
     if (status && should_hold_probe(*request))
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
-    if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs())
-      status = leader_->clients.start_request(peer, *request, message.payloads);
+    RecoveryFence fence;
+    if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs()) {
+      status = fence.start_request(leader_->context, peer, *request);
+      if (status) status = leader_->clients.start_request(peer, *request, message.payloads);
+    }
     if (status) status = check_recipient(*request);
     if (status && leader_ && peer.role == Role::kReadOnlyClient)
       status = leader_->page_leases.check_read_only_request(*request);
@@ -245,6 +249,7 @@ class ReplicaSetService final : public SetService {
     LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
     co_await leader_->handle_request(call);
     leader_->clients.finish_request(peer, *request, reply);
+    fence.finish_request(leader_->context, reply);
     send_reply(context, reply);
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }

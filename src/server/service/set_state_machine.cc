@@ -3,6 +3,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/outcome.h"
 #include "server/admission/conflicts.h"
+#include "server/service/recovery_fence.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/file_locks.h"
 #include "state/namespace/leases.h"
@@ -59,6 +60,7 @@ Status SetStateMachine::run_command(const ApplyContext& context) {
   SHOAL_TRY(state_.check_ownership(request));
   if (const MaintenanceOperation* maintenance = find_maintenance_operation(context.command))
     return maintenance->apply(context.command, context);
+  SHOAL_TRY(check_fenced_mutation(state_, request));
   if (request.has_retry_id())
     return run_once(state_, request, context.outcome, [&] { return apply_mutation(context); });
   SHOAL_ASSIGN(const std::optional<Blocker> blocker, find_blocker(state_, request));

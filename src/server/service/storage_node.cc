@@ -44,21 +44,23 @@ ReplicaOptions StorageNode::make_replica_options() {
 
 void StorageNode::follow_set(const pb::SetRecord& set, bool may_bootstrap) {
   const std::vector<pb::RaftMember> members(set.members().begin(), set.members().end());
-  const pb::ReplicaStatus status = replica_.get_status();
-  if (status.group_id() == set.id()) {
-    // The administrator has accepted only the loss of what the survivor lacked at that time.
-    if (const pb::Revival& revival = set.revival(); revival.survivor().id() == status.member_id() &&
-                                                    status.last_index() >= revival.survivor_last_index()) {
-      replica_.revive_group(revival.version(), members,
-                            {revival.revoked_members().begin(), revival.revoked_members().end()});
-    }
-    replica_.set_desired_members(set.membership_version(), members);
-  } else if (may_bootstrap && set.membership_version() == 0 && !set.is_initialized()) {
+  const pb::Revival& revival = set.revival();
+  const bool is_survivor = revival.survivor().id() == replica_.get_status().member_id();
+  const bool is_new_set = set.membership_version() == 0 && !set.is_initialized();
+  if (may_bootstrap && (is_new_set || (is_survivor && revival.starts_empty() && !set.is_initialized()))) {
     if (const Status bootstrapped = replica_.bootstrap_group(set.id(), members); !bootstrapped) {
       transport_.get_loop().get_logger().error("cannot bootstrap set {}: {}", set.id(),
                                                bootstrapped.error().to_string());
     }
   }
+  const pb::ReplicaStatus status = replica_.get_status();
+  if (status.group_id() != set.id()) return;
+  // The administrator has accepted only the loss of what the survivor lacked at that time.
+  if (is_survivor && status.last_index() >= revival.survivor_last_index()) {
+    replica_.revive_group(revival.version(), members,
+                          {revival.revoked_members().begin(), revival.revoked_members().end()});
+  }
+  replica_.set_desired_members(set.membership_version(), members);
 }
 
 void StorageNode::request_heartbeat() {

@@ -119,6 +119,8 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   }
   const std::uint64_t payload_end = payload_size == 0 ? 0 : request.offset() + payload_size;
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
+  if (request.has_data_epoch() && attributes.has_stripes() && state.command_version >= 3)
+    attributes.mutable_stripes()->set_chunks_changed_at(state.get_clock());
   if (request.closes_write()) SHOAL_TRY(close_write(state, attributes));
   update_modification_time(state, attributes, state.get_clock());
   save_inode(state, inode, outcome);
@@ -204,6 +206,7 @@ Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t
     return ErrorCode::kFragmented;
   const ChunkId chunk_id{request.inode_id(), request.chunk_index()};
   apply_truncations(state, chunk_id, chunk, request.stripes());
+  if (state.command_version >= 3) chunk.set_written_at(state.get_clock());
   const Status status =
       modify_chunk(state, chunk_id, chunk, request.offset(), payload_size, request.hole_length());
   put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), chunk);
@@ -251,6 +254,7 @@ Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
     SHOAL_TRY(remove_blocks(state, attributes, kept_size, kMaxFileSize));
   }
   attributes.set_size(size);
+  if (size == 0) attributes.clear_is_suspect();
   update_modification_time(state, attributes, state.get_clock());
   return {};
 }

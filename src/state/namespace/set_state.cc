@@ -72,9 +72,38 @@ Status SetState::initialize(const pb::InitializeSet& request) {
   for (const pb::SlotAssignment& assignment : request.assignments()) {
     if (assignment.set_id() == set_id_) slot_map_.merge(assignment);
   }
-  counters_.set_last_id(kRootInodeId);
+  if (request.incarnation().version() > get_incarnation().version())
+    *identity_.mutable_incarnation() = request.incarnation();
+  // A set that was revived without a survivor has already skipped the lost ids.
+  counters_.set_last_id(command_version >= 3 ? std::max(counters_.last_id(), kRootInodeId) : kRootInodeId);
   SHOAL_TRY(save_identity());
   if (owns(get_slot(kRootInodeId))) create_root_directory(*this, request.counts_subdirectories());
+  return {};
+}
+
+Status SetState::set_incarnation(const pb::SetIncarnation& request) {
+  // A restored store can repeat a revival count, and with it the range of new ids.
+  constexpr std::uint64_t kMaxRandomIdOffset = kIdCountPerRevival / 4;
+  const auto get_position = [](const pb::VolumeIncarnation& incarnation) {
+    return std::pair(incarnation.version(), !incarnation.is_fenced());
+  };
+  const pb::VolumeIncarnation& next = request.incarnation();
+  if (get_position(next) < get_position(get_incarnation()) || next.version() < counters_.revival_version()) {
+    return make_error(ErrorCode::kConflict, "replica set {} has passed the recovery with version={}", set_id_,
+                      next.version());
+  }
+  if (next.version() > get_incarnation().version()) {
+    counters_.set_last_id(counters_.last_id() + next.id() % kMaxRandomIdOffset);
+    // A survivor that missed a part of the previous recovery has also lost its marks, for losses of any age.
+    if (identity_.has_lost_after() &&
+        get_position(get_incarnation()) < std::pair(request.previous_version(), true)) {
+      identity_.set_lost_after(0);
+    }
+  }
+  counters_.set_last_id(std::max(counters_.last_id(), request.min_last_id()));
+  if (!next.is_fenced()) identity_.clear_lost_after();
+  *identity_.mutable_incarnation() = next;
+  put_record(store, make_key(Table::kIdentity), identity_);
   return {};
 }
 
@@ -82,6 +111,11 @@ void SetState::start_command(const pb::SetCommand& command) {
   const Timestamp previous_clock = get_clock();
   if (command.has_revival_count() && command.revival_version() > counters_.revival_version())
     store.put(make_survivor_time_key(command.revival_version()), encode_integer(previous_clock));
+  if (command.version() >= 3 && command.revival_version() > counters_.revival_version() &&
+      !identity_.has_lost_after()) {
+    identity_.set_lost_after(previous_clock);
+    put_record(store, make_key(Table::kIdentity), identity_);
+  }
   advance_clock(counters_, command);
   SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
               get_clock(), previous_clock);
@@ -113,7 +147,8 @@ void SetState::raise_revival_count(std::uint64_t revival_count) {
 }
 
 void SetState::record_link_change(InodeId inode_id) {
-  if (predates_revival(inode_id, counters_.revival_count())) counters_.set_old_link_changed_at(get_clock());
+  if (command_version < 3 && predates_revival(inode_id, counters_.revival_count()))
+    counters_.set_old_link_changed_at(get_clock());
 }
 
 void SetState::finish_command() {

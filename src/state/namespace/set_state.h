@@ -36,7 +36,7 @@ class SetState {
   void start_command(const pb::SetCommand& command);
   // Skips the ids that a lost history may have issued: other sets may still hold their names and chunks.
   void record_revivals(const pb::SetCommand& command);
-  // Called for each change of the inode's entries or link count, which invalidates a scan by a repair.
+  // Called for each change of the inode's entries or link count, which log entries of disk format 4 record.
   void record_link_change(InodeId inode_id);
   void finish_command();
 
@@ -56,6 +56,8 @@ class SetState {
 
   [[nodiscard]] bool is_initialized() const { return identity_.has_options(); }
   [[nodiscard]] const pb::SetIdentity& get_identity() const { return identity_; }
+  [[nodiscard]] const pb::VolumeIncarnation& get_incarnation() const { return identity_.incarnation(); }
+  Status set_incarnation(const pb::SetIncarnation& request);
   [[nodiscard]] SetId get_set_id() const { return set_id_; }
   [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
   [[nodiscard]] const SlotSet& get_owned_slots() const { return owned_slots_; }

@@ -113,6 +113,17 @@ Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64
   return {};
 }
 
+Status mark_suspect(SetState& state, pb::Attributes& attributes, const pb::MarkSuspect& request) {
+  attributes.set_is_suspect(true);
+  if (!attributes.has_stripes() && request.chunk_count() == 0) return {};
+  SHOAL_TRY(create_block_map(state, attributes));
+  add_reservation(attributes, {1, request.chunk_count()});
+  // The clock has risen with each change of the epoch, so it exceeds every epoch of a lost history.
+  pb::StripeState& stripes = *attributes.mutable_stripes();
+  stripes.set_data_epoch(std::max(stripes.data_epoch(), state.get_clock()));
+  return truncate_stripes(state, attributes, attributes.size());
+}
+
 Status close_write(SetState& state, pb::Attributes& attributes) {
   pb::StripeState& stripes = *attributes.mutable_stripes();
   if (stripes.open_writes().count() > 1) {
@@ -210,6 +221,7 @@ Status finish_truncation(SetState& state, const pb::FinishTruncation& request) {
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, request.inode_id()));
   if (!inode) return {};
   pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
+  if (state.command_version >= 3) stripes.set_chunks_changed_at(state.get_clock());
   if (stripes.fence_epoch() <= request.data_epoch()) {
     stripes.clear_fence_epoch();
     stripes.clear_fence_bounds();

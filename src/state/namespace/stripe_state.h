@@ -43,4 +43,7 @@ constexpr int kMaxPendingTruncationCount = 4096;
 // True if `request` would exceed kMaxPendingTruncationCount, and so must wait.
 Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& request);
 
+// Sets is_suspect. The chunks of a lost history then accept writes, and lose their bytes beyond the size.
+Status mark_suspect(SetState& state, pb::Attributes& attributes, const pb::MarkSuspect& request);
+
 }  // namespace shoal

@@ -207,6 +207,8 @@ Status begin_widening(SetState& state, InodeId directory_id) {
   }
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_directory(state, directory_id));
   if (!inode || inode->attributes().directory().spread() != pb::SPREAD_NARROW) return {};
+  // A recovery removes the wide entries of narrow directories.
+  if (state.get_incarnation().is_fenced() || state.get_identity().has_lost_after()) return {};
   // A prepared removal has relied on the directory being narrow.
   if (state.transactions.find_conflict({make_inode_key(directory_id), false}) != nullptr) return {};
   inode->mutable_attributes()->mutable_directory()->set_spread(pb::SPREAD_WIDENING);

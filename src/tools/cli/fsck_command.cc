@@ -1,14 +1,17 @@
 #include <absl/strings/ascii.h>
 
 #include "base/common/escape.h"
+#include "base/runtime/async.h"
 #include "tools/cli/admin_command.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/fsck/fsck.h"
-#include "tools/fsck/name_repair.h"
+#include "tools/fsck/loss_acceptance.h"
 
 namespace shoal {
 namespace {
+
+constexpr Duration kProgressInterval = 1s;
 
 std::string get_result_name(const FsckReport& report) {
   if (!report.is_clean()) return "Damaged";
@@ -82,14 +85,73 @@ void print_report_text(const FsckReport& report) {
              format_rounded_size(report.blob_bytes));
 }
 
+void print_acceptance_counts(const AdminContext& context, std::uint64_t accepted_count,
+                             std::uint64_t removed_count) {
+  if (context.prints_json)
+    return print_json({{"accepted_count", accepted_count}, {"removed_count", removed_count}});
+  fmt::print("Accepted {} suspect files, and removed {} names of lost files\n", accepted_count,
+             removed_count);
+}
+
+// Prints the progress to standard error. Fails once it has not changed for context.request_timeout.
+Task<Result<pb::ClusterStatus>> wait_for_recovery(const AdminContext& context) {
+  EventLoop& loop = context.client.get_transport().get_loop();
+  std::string progress;
+  for (MonotonicTime progress_time = loop.now();;) {
+    SHOAL_CO_ASSIGN(pb::ClusterStatus status, co_await context.client.get_status());
+    if (status.recovery_progress().empty()) co_return status;
+    if (std::exchange(progress, status.recovery_progress()) != status.recovery_progress()) {
+      fmt::print(stderr, "Recovery: {}\n", progress);
+      progress_time = loop.now();
+    } else if (loop.now() - progress_time >= context.request_timeout) {
+      co_return make_error(ErrorCode::kTimeout, "the recovery continues, but has not advanced for {} s: {}",
+                           context.request_timeout / 1s, progress);
+    }
+    co_await sleep_for(loop, kProgressInterval);
+  }
+}
+
+// A recovery evicts every client, so none is started without a reason.
+Task<Status> repair_volume(const AdminContext& context, FsckOptions options, bool needs_recovery) {
+  if (!needs_recovery) {
+    options.scrub = false;
+    options.consume_fault = [&needs_recovery](const Fault& fault) {
+      needs_recovery |=
+          fault.kind == FaultKind::kInconsistentContent || fault.kind == FaultKind::kUnreservedChunk;
+    };
+    SHOAL_CO_ASSIGN(const FsckReport report, co_await run_fsck(context.client, options));
+    for (const Fault& fault : report.faults) options.consume_fault(fault);
+    if (!needs_recovery && !report.has_repairable_names()) co_return {};
+  }
+  pb::ConfigRequest request;
+  request.mutable_start_recovery();
+  SHOAL_CO_TRY(co_await context.client.call(std::move(request)));
+  co_return to_status(co_await wait_for_recovery(context));
+}
+
+Task<Status> accept_paths(const AdminContext& context, std::vector<std::string> paths) {
+  SHOAL_CO_TRY(co_await wait_for_recovery(context));
+  std::uint64_t accepted_count = 0;
+  std::uint64_t removed_count = 0;
+  const auto print_path = [&](const std::string& path, bool is_removed) {
+    ++(is_removed ? removed_count : accepted_count);
+    fmt::print(context.prints_json ? stderr : stdout, "{}: {}\n", is_removed ? "REMOVED" : "ACCEPTED",
+               escape_name(path));
+  };
+  SHOAL_CO_TRY(
+      co_await fsck::accept_losses(context.client, std::move(paths), context.request_timeout, print_path));
+  print_acceptance_counts(context, accepted_count, removed_count);
+  co_return {};
+}
+
 Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool repairs_names) {
   options.settle_timeout = context.request_timeout;
-  const auto print_repair = [&context](const std::string& message) {
-    fmt::print(context.prints_json ? stderr : stdout, "REPAIR: {}\n", message);
-  };
-  if (repairs_names) SHOAL_CO_TRY(co_await fsck::repair_names(context.client, options, print_repair));
+  SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await wait_for_recovery(context));
+  if (repairs_names) SHOAL_CO_TRY(co_await repair_volume(context, options, status.needs_recovery()));
   bool is_first_fault = true;
+  bool has_losses = false;
   options.consume_fault = [&](const Fault& fault) {
+    has_losses |= fault.kind == FaultKind::kSuspectContent || fault.kind == FaultKind::kMissingInode;
     if (!context.prints_json) return print_fault_text(fault);
     print_fault_json(fault, std::exchange(is_first_fault, false));
   };
@@ -100,11 +162,10 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool
   if (report.is_clean())
     co_return Error{ErrorCode::kUnavailable,
                     "a part of the volume changed during every scan: repeat the check"};
-  const bool is_repairable = !report.misnamed_inodes.empty() || !report.cyclic_directory_ids.empty() ||
-                             !report.lost_wide_directory_ids.empty();
-  co_return make_error(ErrorCode::kCorruption, "the volume is not clean: fault_count={}{}",
-                       report.fault_count,
-                       is_repairable && !repairs_names ? "; run `shoal fsck --repair`" : "");
+  co_return make_error(
+      ErrorCode::kCorruption, "the volume is not clean: fault_count={}{}{}", report.fault_count,
+      report.has_repairable_names() ? "; run `shoal fsck --repair`" : "",
+      has_losses ? "; replace or remove the damaged files, or run `shoal fsck --accept PATH`" : "");
 }
 
 }  // namespace
@@ -112,18 +173,27 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool
 void add_fsck_command(CLI::App& parent) {
   const auto options = std::make_shared<FsckOptions>();
   const auto repairs_names = std::make_shared<bool>(false);
+  const auto accepted_paths = std::make_shared<std::vector<std::string>>();
   CLI::App& command = add_admin_command(
       parent, "fsck", "Check every invariant and compare replicas; safe while the volume is in use",
       {"shoal fsck --config admin.toml", "shoal fsck --config admin.toml --scrub --require-all-replicas"},
-      [options, repairs_names](const AdminContext& context) {
+      [options, repairs_names, accepted_paths](const AdminContext& context) {
+        if (!accepted_paths->empty()) return accept_paths(context, *accepted_paths);
         return check_volume(context, *options, *repairs_names);
       },
       options->settle_timeout);
   command.add_flag("--repair", *repairs_names,
-                   "First correct link counts, and name unreachable files in /lost+found");
+                   "If the volume needs a recovery, run one, which stops it and evicts all clients");
   command.add_flag("--scrub", options->scrub, "Also verify the checksums of all file data on every replica");
   command.add_flag("--require-all-replicas", options->require_all_replicas,
                    "Count a replica that is down or being rebuilt as a fault");
+  command
+      .add_option(
+          "--accept", *accepted_paths,
+          "Instead of a check, make the suspect files at or below PATH readable, and remove the names "
+          "of lost files")
+      ->type_name("PATH")
+      ->excludes("--repair", "--scrub", "--require-all-replicas");
 }
 
 }  // namespace shoal

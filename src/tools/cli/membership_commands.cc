@@ -94,7 +94,8 @@ void add_drain_set_command(CLI::App& parent) {
 void add_revive_set_command(CLI::App& parent) {
   const auto request = std::make_shared<pb::ConfigRequest>();
   CLI::App& command = add_change_command(
-      parent, "revive-set", "Continue a replica set from its last disk; confirmed changes may be lost",
+      parent, "revive-set",
+      "Continue a replica set from its last disk, or from none; confirmed changes may be lost",
       {"shoal revive-set --config admin.toml 4 --dry-run",
        "shoal revive-set --config admin.toml 4 --lost host7 --lost host8 --accept-data-loss"},
       request);

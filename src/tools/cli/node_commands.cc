@@ -20,6 +20,7 @@
 #include "tools/cli/node/node_settings.h"
 #include "tools/cli/node/pid_file.h"
 #include "tools/cli/node/revocation_peers.h"
+#include "tools/fsck/volume_repair.h"
 
 namespace shoal {
 namespace {
@@ -129,7 +130,8 @@ Status run_storage_server(const NodeSettings& given_settings) {
 Status run_config_server(const NodeSettings& given_settings) {
   SHOAL_ASSIGN(const NodeSettings settings, complete_node_settings(NodeKind::kConfigServer, given_settings));
   return run_node<ConfigServer>(
-      settings, ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay}});
+      settings, ConfigServerOptions{.controller = {.replacement_delay = settings.replacement_delay,
+                                                   .repair_volume = fsck::repair_volume}});
 }
 
 }  // namespace

@@ -16,16 +16,7 @@ std::uint64_t count_known_lost_entries(const pb::Revival& revival) {
          revival.survivor_last_index();
 }
 
-}  // namespace
-
-Json describe_revival(const pb::Revival& revival) {
-  return {{"survivor", revival.survivor().name()},
-          {"survivor_last_index", revival.survivor_last_index()},
-          {"known_lost_entry_count", count_known_lost_entries(revival)},
-          {"revoked_servers", list_revoked_names(revival)}};
-}
-
-void print_revival(const pb::Revival& revival) {
+void print_survivor(const pb::Revival& revival) {
   fmt::print(
       "Survivor: {}, whose log ends at entry {}. Every change that it lacks is lost for good, confirmed or "
       "not.\n",
@@ -35,11 +26,28 @@ void print_revival(const pb::Revival& revival) {
   } else {
     fmt::print("No loss is known, but changes of the last 10 s before the failure may be missing.\n");
   }
+}
+
+}  // namespace
+
+Json describe_revival(const pb::Revival& revival) {
+  return {{"survivor", revival.starts_empty() ? Json() : Json(revival.survivor().name())},
+          {"survivor_last_index", revival.survivor_last_index()},
+          {"known_lost_entry_count", count_known_lost_entries(revival)},
+          {"revoked_servers", list_revoked_names(revival)}};
+}
+
+void print_revival(const pb::Revival& revival) {
+  if (revival.starts_empty()) {
+    fmt::print("WARNING: no disk has survived. The set starts empty, and all its data is lost for good.\n");
+  } else {
+    print_survivor(revival);
+  }
   fmt::print("The former disks of {} are never used again, and are erased if they return.\n",
              fmt::join(list_revoked_names(revival), ", "));
   fmt::print(
-      "The set serves once a spare has been rebuilt. Then remount the clients and run `shoal fsck --repair` "
-      "before you resume work.\n");
+      "The whole volume stops for a recovery, which evicts all clients. `shoal fsck` waits for its end, and "
+      "lists the damaged files.\n");
 }
 
 }  // namespace shoal

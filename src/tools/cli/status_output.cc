@@ -192,6 +192,7 @@ bool is_store_healthy(const pb::ClusterStatus& status) {
 
 std::string get_health_name(const pb::ClusterStatus& status) {
   if (status.sets().empty()) return "no_volume";
+  if (!status.recovery_progress().empty()) return "recovering";
   if (!status.is_serving()) return "unavailable";
   const auto is_healthy = [](const pb::SetStatus& set) { return set.health() == pb::SetStatus::HEALTHY; };
   const auto is_stuck = [](const pb::MoveProgress& move) { return !move.error().empty(); };

@@ -8,7 +8,7 @@ namespace shoal {
 
 // A status without config_replica comes from the storage servers, while the configuration store is down.
 
-// "no_volume", "unavailable", "degraded" or "healthy".
+// "no_volume", "recovering", "unavailable", "degraded" or "healthy".
 std::string get_health_name(const pb::ClusterStatus& status);
 
 bool is_store_healthy(const pb::ClusterStatus& status);

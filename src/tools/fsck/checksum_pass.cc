@@ -5,7 +5,6 @@
 #include <set>
 
 #include "tools/fsck/ancestor_check.h"
-#include "tools/fsck/content_check.h"
 #include "tools/fsck/volume_reader.h"
 
 namespace shoal::fsck {
@@ -28,8 +27,8 @@ struct Requirement {
 
 class PageChecker final : public RecordVisitor {
  public:
-  PageChecker(Buckets& buckets, Timestamp revived_at, FsckReport& report)
-      : buckets_(buckets), revived_at_(revived_at), report_(report) {}
+  PageChecker(Buckets& buckets, const FsckOptions& options, FsckReport& report)
+      : buckets_(buckets), options_(options), report_(report) {}
 
   void visit_inode(const pb::Attributes& attributes) override {
     const InodeId id = attributes.inode_id();
@@ -39,7 +38,7 @@ class PageChecker final : public RecordVisitor {
                       {kLink, id, attributes.mode() & S_IFMT, directory.parent_id()});
     if (attributes.link_count() == 0) buckets_.add_fact(index, -1, {kOrphan, id});
     observe_id(id);
-    if (needs_block_check(attributes, revived_at_)) buckets_.mark_suspect(index);
+    if (attributes.is_suspect() && options_.lists_faults) buckets_.mark_suspect(index);
     if (!attributes.has_directory()) {
       ++report_.file_count;
       return;
@@ -76,8 +75,6 @@ class PageChecker final : public RecordVisitor {
     buckets_.add_fact(buckets_.find_index(chunk.inode_id), 0, {chunk.inode_id});
   }
 
-  void visit_block_range(InodeId /*inode_id*/, BlockRange /*blocks*/) override {}
-
   // A blob whose end was overwritten or truncated is valid, but makes its bucket suspect.
   void visit_blob(BlobName blob, std::uint64_t size) override {
     report_.blob_bytes += size;
@@ -94,12 +91,7 @@ class PageChecker final : public RecordVisitor {
     buckets_.add_fact(buckets_.find_index(inode_id), 1, {kOrphan, inode_id});
   }
 
-  void visit_intent(const pb::Intent& intent) override {
-    ++report_.intent_count;
-    const pb::Step& step = intent.step();
-    if (step.has_drop_link()) report_.add_unsafe_file(step.drop_link());
-    if (step.has_insert_entry()) report_.add_unsafe_file(step.insert_entry().entry().inode_id());
-  }
+  void visit_intent(const pb::Intent& /*intent*/) override { ++report_.intent_count; }
 
   void visit_aborted_widening(const pb::Widening& /*widening*/) override {}
 
@@ -126,7 +118,7 @@ class PageChecker final : public RecordVisitor {
   }
 
   Buckets& buckets_;
-  Timestamp revived_at_;
+  const FsckOptions& options_;
   FsckReport& report_;
   std::map<InodeId, Requirement> requirements_;
   std::set<InodeId> parent_ids_;
@@ -147,16 +139,16 @@ void check_id_counters(const std::map<SetId, std::uint64_t>& max_counters,
 
 }  // namespace
 
-Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, Timestamp revived_at,
-                                        FsckReport& report) {
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report) {
   Buckets buckets(options.bucket_count);
   buckets.add_fact(buckets.find_index(kRootInodeId), 1, {kRoot});
   AncestorCheck ancestor_check(router, options.max_tracked_object_count, report);
   std::map<SetId, std::uint64_t> max_counters;
   const auto check_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
-    PageChecker checker(buckets, revived_at, report);
+    options.count_records(page.size());
+    PageChecker checker(buckets, options, report);
     for (const pb::Record& record : page) {
-      if (is_ignored_entry(record, options)) continue;
+      if (is_ignored_record(record, options)) continue;
       if (const std::optional<Fault> fault = decode_record(record, checker)) {
         report.add_fault({fault->kind, fmt::format("replica set {}: {}", set_id, fault->message)});
       }

@@ -8,7 +8,6 @@
 
 namespace shoal::fsck {
 
-Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, Timestamp revived_at,
-                                        FsckReport& report);
+Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report);
 
 }  // namespace shoal::fsck

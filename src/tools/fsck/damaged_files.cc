@@ -18,7 +18,6 @@ class BlobOwnerFinder final : public RecordVisitor {
   void visit_inode(const pb::Attributes& /*attributes*/) override {}
   void visit_entry(const EntryKeyParts& /*key*/, bool /*is_wide*/, const pb::Entry& /*entry*/) override {}
   void visit_chunk(ChunkName /*chunk*/, const pb::Chunk& /*record*/) override {}
-  void visit_block_range(InodeId /*inode_id*/, BlockRange /*blocks*/) override {}
   void visit_blob(BlobName /*blob*/, std::uint64_t /*size*/) override {}
   void visit_orphan(InodeId /*inode_id*/, Timestamp /*unlinked_at*/) override {}
   void visit_intent(const pb::Intent& /*intent*/) override {}

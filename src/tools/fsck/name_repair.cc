@@ -6,9 +6,7 @@
 #include "client/client.h"
 #include "client/names/lookup.h"
 #include "client/names/steps.h"
-#include "protocol/revivals.h"
 #include "tools/fsck/namespace_check.h"
-#include "tools/fsck/ownership_check.h"
 
 namespace shoal::fsck {
 namespace {
@@ -16,7 +14,11 @@ namespace {
 constexpr std::string_view kLostAndFoundName = "lost+found";
 // Bounds the steps of one transaction. The next pass continues.
 constexpr std::size_t kMaxRepairedLinkCount = 64;
-constexpr Duration kRetryDelay = 200ms;
+constexpr std::uint32_t kMaxRemovedEntryCount = 256;  // In one command.
+
+std::string make_indexed_name(std::string_view name, std::size_t index) {
+  return index == 0 ? std::string(name) : fmt::format("{}.{}", name, index);
+}
 
 pb::Step make_add_link(const MisnamedInode& inode) {
   pb::Step step;
@@ -50,96 +52,118 @@ Task<Status> lock_unchanged_inode(Transaction& transaction, pb::Step step, const
   co_return is_unchanged ? Status() : ErrorCode::kStaleHandle;
 }
 
-Status ignore_concurrent_change(const Status& status) {
-  const ErrorCode code = status.code();
-  const bool is_changed =
-      code == ErrorCode::kStaleHandle || code == ErrorCode::kNotFound || code == ErrorCode::kExists;
-  return is_changed ? Status() : status;
-}
-
 class NameRepair {
  public:
-  NameRepair(Transport& transport, const RouterOptions& options, RepairLogger log_repair)
-      : client_(transport, options), session_(transport, options), log_repair_(std::move(log_repair)) {}
+  NameRepair(const RepairRequest& request, const RouterOptions& options)
+      : request_(request), client_(request.transport, options), session_(request.transport, options) {}
 
-  Task<Status> run_passes(AdminClient& admin, FsckOptions options) {
+  Task<Status> run_passes(FsckOptions options) {
     SHOAL_CO_TRY(co_await client_.connect(options.settle_timeout));
-    SHOAL_CO_TRY(co_await session_.router.fetch_layout(options.settle_timeout));
-    const auto fetch_recorded_layout = [&admin] { return admin.fetch_layout(); };
-    std::optional<MonotonicTime> deadline;
-    while (true) {
-      SHOAL_CO_ASSIGN(const VolumeLayout layout, co_await admin.fetch_layout());
-      revival_count_ = layout.get_revival_count();
+    session_.layout = request_.recorded_layout;
+    options.count_records = [this](std::size_t record_count) {
+      record_count_ += record_count;
+      report_progress();
+    };
+    do {
+      needs_pass_ = false;
       FsckReport report;
-      SHOAL_CO_TRY(co_await check_ownership(session_.router, fetch_recorded_layout, options, report));
-      const bool has_all_owners = report.is_clean();
-      SHOAL_CO_ASSIGN(stable_inodes_, co_await check_names(session_.router, options, revival_count_, report));
-      if (!has_all_owners || report.may_have_missed_slots) {
-        co_return Error{ErrorCode::kUnavailable,
-                        "a repair needs one stable owner for each slot: run `shoal rebalance wait` first"};
-      }
-      // A directory never becomes narrow again, so this also validates the ids that the check has used.
-      report.lost_wide_directory_ids.insert(options.lost_wide_directory_ids.begin(),
-                                            options.lost_wide_directory_ids.end());
-      SHOAL_CO_ASSIGN(const auto lost_ids, co_await omit_wide_directories(report.lost_wide_directory_ids));
-      if (std::exchange(options.lost_wide_directory_ids, lost_ids) != lost_ids) continue;
-      has_repaired_ = has_deferred_work_ = false;
-      // Link counts come first: they prevent the loss of files, and do not depend on /lost+found.
-      SHOAL_CO_TRY(co_await raise_link_counts(report));
-      if (!has_repaired_ && layout.get_repaired_revival_count() < revival_count_)
-        SHOAL_CO_TRY(co_await release_orphans(admin, report));
-      if (!has_repaired_) SHOAL_CO_TRY(co_await repair_entries(report));
-      if (has_repaired_) {
-        deadline.reset();
-        continue;
-      }
-      const MonotonicTime now = session_.get_loop().now();
-      if (!deadline) deadline = now + options.settle_timeout;
-      if (!has_deferred_work_ || now >= *deadline) break;
-      co_await sleep_for(session_.get_loop(), kRetryDelay);
-    }
+      // A widening may lack the space to finish until clients remove files.
+      SHOAL_CO_ASSIGN(options.widening_directory_ids, co_await list_widening_directories());
+      SHOAL_CO_TRY(co_await check_namespace(session_.router, options, report));
+      SHOAL_CO_ASSIGN(const std::set<InodeId> widening_ids, co_await list_widening_directories());
+      if (!report.is_complete() || widening_ids != options.widening_directory_ids)
+        co_return Error{ErrorCode::kUnavailable, "a handoff or a widening changed records during the check"};
+      // The other repairs count names, so every entry must first belong to a directory.
+      for (const InodeId directory_id : report.lost_wide_directory_ids)
+        SHOAL_CO_TRY(co_await repair_wide_entries(directory_id));
+      // Link counts prevent the loss of files, and do not depend on /lost+found.
+      if (!needs_pass_) SHOAL_CO_TRY(co_await raise_link_counts(report));
+      if (needs_pass_) continue;
+      SHOAL_CO_TRY(co_await repair_entries(report));
+    } while (needs_pass_);
     co_await client_.disconnect(options.settle_timeout);
-    if (!has_deferred_work_) co_return {};
-    co_return make_error(
-        ErrorCode::kUnavailable,
-        "the repair is incomplete, because files from before the revival changed during every "
-        "check for {} s: pause the clients and repeat it",
-        options.settle_timeout / 1s);
+    co_return {};
   }
 
  private:
-  // A scan can miss a name that is being renamed. A repair would then give the inode a name too many.
-  [[nodiscard]] bool has_exact_names(InodeId inode_id) const {
-    return stable_inodes_ >=
-           (predates_revival(inode_id, revival_count_) ? StableInodes::kBeforeRevival : StableInodes::kAll);
-  }
-
-  // Lets the sets free the orphans from before the revival, if the check proves that none has a name.
-  Task<Status> release_orphans(AdminClient& admin, const FsckReport& report) {
-    if (stable_inodes_ == StableInodes::kNone ||
-        predates_revival(report.min_unsafe_file_id, revival_count_)) {
-      has_deferred_work_ = true;
+  Task<Result<std::set<InodeId>>> list_widening_directories() {
+    static constexpr std::array kTables = {Table::kWidening};
+    std::set<InodeId> directory_ids;
+    const auto add_page = [&directory_ids](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+      for (const pb::Record& record : page) {
+        if (pb::Widening widening; widening.ParseFromString(record.value()) && widening.finished_at() == 0)
+          directory_ids.insert(parse_inode_id(record.key()));
+      }
       co_return {};
-    }
-    pb::ConfigRequest request;
-    request.set_record_repair(revival_count_);
-    co_return to_status(co_await admin.call(std::move(request)));
+    };
+    SHOAL_CO_TRY(co_await scan_volume(session_.router, FsckOptions().page_size, add_page, kTables));
+    co_return directory_ids;
   }
 
-  Task<Result<std::set<InodeId>>> omit_wide_directories(const std::set<InodeId>& directory_ids) {
-    std::set<InodeId> remaining_ids;
-    for (const InodeId directory_id : directory_ids) {
-      const Result<Attributes> directory = co_await client_.get_attributes(directory_id);
-      if (directory.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(directory);
-      if (!directory || !directory->is_wide) remaining_ids.insert(directory_id);
-    }
-    co_return remaining_ids;
+  // Handles the result of one inode's repair, which an earlier repair of this pass may have outdated.
+  Status finish_repair(const Status& status) {
+    if (status.code() != ErrorCode::kStaleHandle) return status;
+    needs_pass_ = true;
+    return {};
   }
 
-  // Needs no exact names: a link too many only keeps a file.
+  // Only clients can free space, so the recovery must end even if an inode cannot be named.
+  Status finish_naming(InodeId inode_id, const Status& status) {
+    if (status.code() != ErrorCode::kNoSpace) return finish_repair(status);
+    session_.get_loop().get_logger().warn("recovery: cannot name inode {}: {}", inode_id,
+                                          status.error().to_string());
+    return {};
+  }
+
+  // No widening begins on a fenced set, so a narrow directory stays narrow.
+  Task<Status> repair_wide_entries(InodeId directory_id) {
+    pb::SetRequest request;
+    request.set_get_inode(directory_id);
+    const SetReply reply = co_await session_.router.call_slot(get_slot(directory_id), request);
+    if (reply.get_code() != ErrorCode::kNotFound) {
+      SHOAL_CO_TRY(reply.get_status());
+      needs_pass_ = true;
+      if (reply.response.inode().attributes().directory().spread() != pb::SPREAD_NARROW) co_return {};
+      co_return co_await remove_wide_entries(directory_id);
+    }
+    request.mutable_repair_directory()->set_directory_id(directory_id);
+    const SlotSet home_slots(Interval{get_slot(directory_id), get_slot(directory_id) + 1});
+    SHOAL_CO_TRY(co_await session_.router.call_owners(home_slots, request));
+    record_repair(fmt::format("created the lost wide directory {}", directory_id));
+    co_return {};
+  }
+
+  Task<Status> remove_wide_entries(InodeId directory_id) {
+    const std::string prefix = make_key(Table::kWideEntry, directory_id);
+    pb::SetRequest scan;
+    scan.mutable_scan_records()->set_end(get_prefix_end(prefix));
+    scan.mutable_scan_records()->set_limit(kMaxRemovedEntryCount);
+    pb::SetRequest removal;
+    removal.mutable_repair_directory()->set_directory_id(directory_id);
+    const auto add_name = [](pb::SetRequest& request, const std::string& name) {
+      request.mutable_repair_directory()->add_removed_names(name);
+    };
+    for (const SetId set_id : session_.layout.list_current_sets()) {
+      scan.mutable_scan_records()->set_begin(prefix);
+      while (!scan.scan_records().begin().empty()) {
+        const SetReply page = co_await session_.router.call_set(set_id, scan);
+        SHOAL_CO_TRY(page.get_status());
+        std::multimap<Slot, std::string> names;
+        for (const pb::Record& record : page.response.records()) {
+          const EntryKeyParts key = parse_entry_key(record.key());
+          names.emplace(get_slot(key.hash), key.name);
+        }
+        SHOAL_CO_TRY(co_await session_.router.call_item_owners(names, removal, add_name));
+        scan.mutable_scan_records()->set_begin(page.response.next_key());
+      }
+    }
+    record_repair(fmt::format("removed the wide entries of the narrow directory {}", directory_id));
+    co_return {};
+  }
+
   Task<Status> raise_link_counts(const FsckReport& report) {
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (inode.lacks_links()) SHOAL_CO_TRY(ignore_concurrent_change(co_await raise_link_count(inode)));
+      if (inode.lacks_links()) SHOAL_CO_TRY(finish_repair(co_await raise_link_count(inode)));
     }
     co_return {};
   }
@@ -152,23 +176,16 @@ class NameRepair {
       for (const auto& [directory_id, name] : inode.names) directory_ids.push_back(directory_id);
     }
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (!has_exact_names(inode.inode_id)) {
-        has_deferred_work_ = true;
-      } else if (S_ISDIR(inode.file_type)) {
-        SHOAL_CO_TRY(ignore_concurrent_change(co_await repair_directory(inode)));
-      } else if (inode.names.size() < inode.link_count) {
-        SHOAL_CO_TRY(ignore_concurrent_change(co_await add_file_names(inode)));
-      }
+      Task<Status> repair = S_ISDIR(inode.file_type) ? repair_directory(inode) : add_file_names(inode);
+      const Status status = co_await repair;
+      SHOAL_CO_TRY(finish_naming(inode.inode_id, status));
     }
     // A cycle of parent ids is a cycle of names only once each directory's name is in its parent.
-    if (has_repaired_ || report.cyclic_directory_ids.empty()) co_return {};
-    if (!naming_directory_ids_.empty() || !report.is_complete() ||
-        report.misnamed_inodes.size() == FsckReport::kMaxMisnamedInodeCount) {
-      has_deferred_work_ = true;
-      co_return {};
+    if (needs_pass_ || !naming_directory_ids_.empty()) co_return {};
+    for (const InodeId directory_id : report.cyclic_directory_ids) {
+      const Status status = co_await break_cycle(directory_id);
+      SHOAL_CO_TRY(finish_naming(directory_id, status));
     }
-    for (const InodeId directory_id : report.cyclic_directory_ids)
-      SHOAL_CO_TRY(ignore_concurrent_change(co_await break_cycle(directory_id)));
     co_return {};
   }
 
@@ -192,7 +209,7 @@ class NameRepair {
     SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(inode.inode_id, added_count));
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
-      // These two steps only advance the change time, which makes a concurrent repair skip the inode.
+      // These two steps only advance the change time, so a former leader's repair cannot also succeed.
       SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode), inode));
       SHOAL_CO_TRY(co_await transaction.prepare(make_drop_link(inode.inode_id)));
       for (const Location& location : locations) {
@@ -278,7 +295,7 @@ class NameRepair {
   }
 
   // Locks the parent ids from `parent_id` up to `directory_id`. Fails with kStaleHandle unless they lead
-  // there, and the check has seen all names of each of these directories.
+  // there.
   Task<Status> lock_cycle(Transaction& transaction, InodeId directory_id, InodeId parent_id) {
     std::set<InodeId> member_ids{directory_id};
     while (parent_id != directory_id) {
@@ -289,9 +306,7 @@ class NameRepair {
       SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
       parent_id = transaction.get_outcome().attributes().directory().parent_id();
     }
-    if (std::ranges::all_of(member_ids, [this](InodeId id) { return has_exact_names(id); })) co_return {};
-    has_deferred_work_ = true;
-    co_return ErrorCode::kStaleHandle;
+    co_return {};
   }
 
   // Moves the directory from `source` to /lost+found, if it is still its own ancestor at the commit.
@@ -329,31 +344,31 @@ class NameRepair {
     }
   }
 
-  // Creates /lost+found if it is missing.
+  // Returns /lost+found, or the first of /lost+found.1, /lost+found.2 and so on that is missing or private.
   Task<Result<InodeId>> open_lost_and_found() {
-    const Location location{kRootInodeId, std::string(kLostAndFoundName)};
+    if (lost_and_found_id_ != 0) co_return lost_and_found_id_;
     SHOAL_CO_ASSIGN(const Attributes root, co_await client_.get_permissions(kRootInodeId));
     NewFile new_directory;
     new_directory.mode = S_IFDIR | 0700;
     new_directory.uid = root.uid;
     new_directory.gid = root.gid;
-    Result<Attributes> directory = co_await client_.lookup(location);
-    if (directory.code() == ErrorCode::kNotFound)
-      directory = co_await client_.create(location, new_directory);
-    if (directory.code() == ErrorCode::kExists) directory = co_await client_.lookup(location);
-    if (!directory) {
-      co_return make_error(ErrorCode::kUnavailable, "cannot create /{}: {}", kLostAndFoundName,
-                           directory.error().to_string());
+    for (std::size_t index = 0; lost_and_found_id_ == 0; ++index) {
+      lost_and_found_name_ = make_indexed_name(kLostAndFoundName, index);
+      const Location location{kRootInodeId, lost_and_found_name_};
+      Result<Attributes> directory = co_await client_.create(location, new_directory);
+      if (directory.code() == ErrorCode::kExists) {
+        SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(session_, location));
+        directory = co_await client_.get_permissions(outcome.entry().inode_id());
+        if (directory.code() == ErrorCode::kNotFound) continue;
+      }
+      SHOAL_CO_TRY(directory);
+      // The lost parent may have been all that protected a file.
+      if (S_ISDIR(directory->mode) && (directory->mode & 077) == 0 &&
+          (directory->uid == 0 || directory->uid == root.uid)) {
+        lost_and_found_id_ = directory->inode_id;
+      }
     }
-    // The lost parent may have been all that protected a file.
-    if (S_ISDIR(directory->mode) && (directory->mode & 077) == 0 &&
-        (directory->uid == 0 || directory->uid == root.uid)) {
-      co_return directory->inode_id;
-    }
-    co_return make_error(ErrorCode::kNotPermitted,
-                         "/{} is not a private directory of the root directory's owner, so rename it: "
-                         "mode={:#o} uid={}",
-                         kLostAndFoundName, directory->mode, directory->uid);
+    co_return lost_and_found_id_;
   }
 
   // Returns `name_count` locations in /lost+found: ID, ID.1, ID.2 and so on.
@@ -361,8 +376,7 @@ class NameRepair {
     SHOAL_CO_ASSIGN(const InodeId directory_id, co_await open_lost_and_found());
     std::vector<Location> locations;
     for (std::size_t index = 0; locations.size() < name_count; ++index) {
-      const Location location{directory_id,
-                              index == 0 ? std::to_string(inode_id) : fmt::format("{}.{}", inode_id, index)};
+      const Location location{directory_id, make_indexed_name(std::to_string(inode_id), index)};
       const Result<pb::Outcome> entry = co_await fetch_entry(session_, location);
       if (entry.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(entry);
       if (!entry) locations.push_back(location);
@@ -371,38 +385,40 @@ class NameRepair {
   }
 
   void record_new_name(InodeId inode_id, const Location& location) {
-    record_repair(fmt::format("gave inode {} the name /{}/{}", inode_id, kLostAndFoundName, location.name));
+    record_repair(
+        fmt::format("gave inode {} the name /{}/{}", inode_id, lost_and_found_name_, location.name));
   }
 
   void record_repair(const std::string& message) {
-    has_repaired_ = true;
-    log_repair_(message);
+    needs_pass_ = true;
+    ++repair_count_;
+    session_.get_loop().get_logger().info("recovery: {}", message);
+    report_progress();
   }
 
+  void report_progress() const {
+    request_.report_progress(
+        fmt::format("repairing names: record_count={} repair_count={}", record_count_, repair_count_));
+  }
+
+  const RepairRequest& request_;
   Client client_;
   Session session_;  // For the transactions that no operation of a Client runs.
-  RepairLogger log_repair_;
+  InodeId lost_and_found_id_ = 0;
+  std::string lost_and_found_name_;
   // For each misnamed directory of the current pass, the directories that have an entry for it.
   std::map<InodeId, std::vector<InodeId>> naming_directory_ids_;
-  // These describe the current pass.
-  std::uint64_t revival_count_ = 0;
-  StableInodes stable_inodes_ = StableInodes::kNone;
-  bool has_repaired_ = false;
-  bool has_deferred_work_ = false;  // A concurrent change has made a part of the check inconclusive.
+  bool needs_pass_ = false;  // The report of the current pass is outdated.
+  std::uint64_t record_count_ = 0;
+  std::uint64_t repair_count_ = 0;
 };
 
 }  // namespace
 
-Task<Status> repair_names(AdminClient& client, FsckOptions options, RepairLogger log_repair) {
-  SHOAL_CO_ASSIGN(const VolumeLayout layout, co_await client.fetch_layout());
-  RouterOptions router_options{.request_timeout = options.settle_timeout};
-  for (const SetId set_id : layout.list_current_sets()) {
-    for (const pb::ServerEndpoint& server : layout.find_set(set_id)->servers())
-      router_options.seed_addresses.push_back(server.address());
-  }
-  options.consume_fault = [](const Fault& /*fault*/) {};  // Bounds the memory of the reports.
-  NameRepair repair(client.get_transport(), router_options, std::move(log_repair));
-  co_return co_await repair.run_passes(client, std::move(options));
+Task<Status> repair_names(const RepairRequest& request, const RouterOptions& router_options,
+                          FsckOptions options) {
+  NameRepair repair(request, router_options);
+  co_return co_await repair.run_passes(std::move(options));
 }
 
 }  // namespace shoal::fsck

@@ -1,11 +1,9 @@
 #include "tools/fsck/namespace_check.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/runtime/async.h"
 #include "tools/fsck/checksum_pass.h"
-#include "tools/fsck/content_check.h"
 #include "tools/fsck/fault_paths.h"
 #include "tools/fsck/reference_counter.h"
 #include "tools/fsck/volume_reader.h"
@@ -60,42 +58,13 @@ bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& af
   });
 }
 
-// True if every slot had the same owner throughout, so that a scan in between has read it exactly once.
-bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& after) {
-  return std::ranges::equal(before, after, [&after](const auto& earlier, const auto& later) {
-    return !is_handing_off(after, later.first) &&
-           earlier.second.identity().SerializeAsString() == later.second.identity().SerializeAsString();
-  });
-}
-
-// `before` and `after` must have the same sets.
-bool has_stable_old_links(const SetDescriptions& before, const SetDescriptions& after,
-                          std::uint64_t revival_count) {
-  return std::ranges::all_of(before, [&](const auto& set) {
-    const pb::SetCounters& earlier = set.second.counters();
-    const pb::SetCounters& later = after.at(set.first).counters();
-    // A set records such changes only after it has learned of the revival.
-    return earlier.clock() == later.clock() || (earlier.revival_count() >= revival_count &&
-                                                earlier.revival_version() == later.revival_version() &&
-                                                earlier.old_link_changed_at() == later.old_link_changed_at());
-  });
-}
-
-Timestamp find_last_revival_time(const SetDescriptions& descriptions) {
-  Timestamp revived_at = 0;
-  for (const auto& [set_id, description] : descriptions) {
-    const pb::SetCounters& counters = description.counters();
-    revived_at = std::max({revived_at, counters.revived_at(), counters.source_revived_at()});
-  }
-  return revived_at;
-}
-
 Task<Result<Scan>> scan_objects(Router& router, const FsckOptions& options, Selector is_selected) {
   SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
-  ReferenceCounter counter(std::move(is_selected), find_last_revival_time(before));
+  ReferenceCounter counter(std::move(is_selected));
   const auto count_references = [&](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
+    options.count_records(page.size());
     for (const pb::Record& record : page) {
-      if (!is_ignored_entry(record, options)) decode_record(record, counter);
+      if (!is_ignored_record(record, options)) decode_record(record, counter);
     }
     co_return {};
   };
@@ -147,23 +116,11 @@ class SuspectList {
   [[nodiscard]] bool contains(const ObjectName& name) const { return suspects_.contains(name); }
   [[nodiscard]] std::size_t size() const { return suspects_.size(); }
 
-  void report_unverified_objects() {
-    report_.unverified_count += suspects_.size();
-    for (const auto& [name, suspect] : suspects_) report_unsafe_file(suspect.finding);
-  }
-
  private:
-  void report_unsafe_file(const Finding& finding) {
-    if (finding.misnamed_inode && finding.misnamed_inode->lacks_links())
-      report_.add_unsafe_file(finding.misnamed_inode->inode_id);
-  }
-
   void report_finding(const ObjectName& name, Finding finding) {
-    report_unsafe_file(finding);
     report_.leaked_chunk_count += finding.leaked_chunk_count;
     for (Fault& fault : finding.faults) report_.add_fault(std::move(fault));
-    if (finding.misnamed_inode && report_.misnamed_inodes.size() < FsckReport::kMaxMisnamedInodeCount)
-      report_.misnamed_inodes.push_back(*std::move(finding.misnamed_inode));
+    if (finding.misnamed_inode) report_.add_misnamed_inode(*std::move(finding.misnamed_inode));
     if (finding.is_lost_wide_directory) report_.lost_wide_directory_ids.insert(std::get<InodeId>(name));
   }
 
@@ -202,74 +159,21 @@ Task<Status> check_objects(Router& router, const FsckOptions& options, Selector 
     is_selected = [&suspects](const ObjectName& name) { return suspects.contains(name); };
     co_await sleep_for(loop, kScanInterval);
   }
-  suspects.report_unverified_objects();
+  report.unverified_count += suspects.size();
   co_return {};
 }
 
-// A revived set restores its share of a wide directory before it describes it. Only the homes know which
-// directories may need that: they keep a Widening record until every replica has the entries.
-Task<Status> restore_wide_entries(Router& router, std::uint32_t page_size) {
-  static constexpr std::array kTables = {Table::kWidening};
-  const auto describe_shares = [&router](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
-    for (const pb::Record& record : page) {
-      if (record.key().size() != 1 + sizeof(InodeId)) continue;
-      pb::SetRequest request;
-      request.set_describe_directory_share(read_big_endian<InodeId>(record.key(), 1));
-      pb::Widening widening;
-      if (widening.ParseFromString(record.value()) && widening.finished_at() != 0)
-        SHOAL_CO_TRY(co_await router.call_owners(kAllSlots, request));
-    }
-    co_return {};
-  };
-  co_return co_await scan_volume(router, page_size, describe_shares, kTables);
-}
-
-// Waits until the leaders have expired or finished the writes and truncations that began before `revived_at`.
-// A file that still has one after settle_timeout counts as unverified.
-Task<Status> wait_for_interrupted_writes(Router& router, const FsckOptions& options, Timestamp revived_at,
-                                         FsckReport& report) {
-  static constexpr std::array kTables = {Table::kTruncated};
-  std::uint64_t file_count = 0;
-  const auto count_files = [&](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
-    std::vector<InodeId> inode_ids;
-    for (const pb::Record& record : page) {
-      if (record.key().size() == 1 + sizeof(InodeId)) inode_ids.push_back(parse_inode_id(record.key()));
-    }
-    SHOAL_CO_ASSIGN(const auto attributes_by_id, co_await fetch_attributes(router, std::move(inode_ids)));
-    for (const auto& [inode_id, attributes] : attributes_by_id) {
-      if (is_block_check_deferred(attributes, revived_at)) ++file_count;
-    }
-    co_return {};
-  };
-  EventLoop& loop = router.get_loop();
-  const MonotonicTime deadline = loop.now() + options.settle_timeout;
-  while (true) {
-    SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, count_files, kTables));
-    if (file_count == 0 || loop.now() >= deadline) break;
-    file_count = 0;
-    co_await sleep_for(loop, kScanInterval);
-  }
-  report.unverified_count += file_count;
-  co_return {};
-}
-
-// Repeats the checksum pass, for up to settle_timeout, until no slot moves and no set is revived during it.
+// Repeats the checksum pass, for up to settle_timeout, until no slot moves during it.
 Task<Result<Buckets>> compute_buckets(Router& router, const FsckOptions& options, FsckReport& report) {
   EventLoop& loop = router.get_loop();
   const FsckReport initial_report = report;
   std::optional<MonotonicTime> deadline;
   while (true) {
     SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
-    const Timestamp revived_at = find_last_revival_time(before);
-    if (revived_at != 0) {
-      SHOAL_CO_TRY(co_await restore_wide_entries(router, options.page_size));
-      SHOAL_CO_TRY(co_await wait_for_interrupted_writes(router, options, revived_at, report));
-    }
-    SHOAL_CO_ASSIGN(Buckets buckets, co_await run_checksum_pass(router, options, revived_at, report));
+    SHOAL_CO_ASSIGN(Buckets buckets, co_await run_checksum_pass(router, options, report));
     SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
     if (!deadline) deadline = loop.now() + options.settle_timeout;
-    report.may_have_missed_slots =
-        !has_stable_owners(before, after) || find_last_revival_time(after) != revived_at;
+    report.may_have_missed_slots = !has_stable_owners(before, after);
     if (!report.may_have_missed_slots || loop.now() >= *deadline) co_return buckets;
     const std::uint64_t scan_count = report.scan_count;
     report = initial_report;
@@ -289,6 +193,7 @@ Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& re
       return begin <= index && index < end && buckets.is_suspect(index);
     };
     SHOAL_CO_TRY(co_await check_objects(router, options, is_selected, report));
+    if (!options.lists_faults) report.faults.clear();
     if (!options.consume_fault || report.faults.size() <= FsckReport::kMaxListedFaultCount) continue;
     SHOAL_CO_TRY(co_await add_fault_paths(router, options.page_size, report));
     for (const Fault& fault : std::exchange(report.faults, {})) options.consume_fault(fault);
@@ -296,17 +201,11 @@ Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& re
   co_return {};
 }
 
-Task<Result<StableInodes>> check_names(Router& router, FsckOptions options, std::uint64_t revival_count,
-                                       FsckReport& report) {
-  SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
-  SHOAL_CO_TRY(co_await check_namespace(router, std::move(options), report));
-  SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
-  if (!std::ranges::equal(std::views::keys(before), std::views::keys(after)) ||
-      !has_stable_owners(before, after))
-    co_return StableInodes::kNone;
-  if (is_unchanged(before, after)) co_return StableInodes::kAll;
-  co_return has_stable_old_links(before, after, revival_count) ? StableInodes::kBeforeRevival
-                                                               : StableInodes::kNone;
+bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& after) {
+  return std::ranges::equal(before, after, [&after](const auto& earlier, const auto& later) {
+    return !is_handing_off(after, later.first) &&
+           earlier.second.identity().SerializeAsString() == later.second.identity().SerializeAsString();
+  });
 }
 
 }  // namespace shoal::fsck

@@ -7,18 +7,14 @@
 
 #include "routing/router.h"
 #include "tools/fsck/report.h"
+#include "tools/fsck/volume_reader.h"
 
 namespace shoal::fsck {
 
 // Adds to `report`. Fails only if a set cannot be read.
 Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& report);
 
-// The inodes whose entries and link counts did not change during a check, which has therefore seen exactly
-// their names. Each value includes the earlier ones.
-enum class StableInodes : std::uint8_t { kNone, kBeforeRevival, kAll };
-
-// Like check_namespace. `revival_count` is the revival to which the result refers.
-Task<Result<StableInodes>> check_names(Router& router, FsckOptions options, std::uint64_t revival_count,
-                                       FsckReport& report);
+// True if every slot had the same owner throughout, so that a scan in between has read it exactly once.
+bool has_stable_owners(const SetDescriptions& before, const SetDescriptions& after);
 
 }  // namespace shoal::fsck

@@ -30,7 +30,7 @@ std::vector<SlotState> get_slot_states(const VolumeLayout& recorded_layout,
   for (const auto& [set_id, description] : descriptions) {
     // The store records a move only when every voter of its destination has the slots.
     if (const pb::OutgoingMove& outgoing = description.outgoing_move();
-        outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF) {
+        outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF || outgoing.phase() == pb::MOVE_PHASE_TRANSFERRED) {
       recorded_layout.get_slot_map().visit(
           SlotSet(outgoing.move().slots()), [&](Interval slots, const SlotOwner& owner) {
             if (owner.epoch >= outgoing.move().epoch()) return;

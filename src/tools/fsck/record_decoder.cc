@@ -102,15 +102,6 @@ std::optional<Fault> decode_blob(const pb::Record& record, RecordVisitor& visito
   return std::nullopt;
 }
 
-std::optional<Fault> decode_block_range(const pb::Record& record, RecordVisitor& visitor) {
-  if (record.key().size() != 1 + 2 * kIdSize || record.value().size() != kIdSize)
-    return make_decoding_fault(record);
-  visitor.visit_block_range(read_big_endian<InodeId>(record.key(), 1),
-                            {read_big_endian<std::uint64_t>(record.value(), 0),
-                             read_big_endian<std::uint64_t>(record.key(), 1 + kIdSize)});
-  return std::nullopt;
-}
-
 std::optional<Fault> decode_orphan(const pb::Record& record, RecordVisitor& visitor) {
   if (record.key().size() != 1 + sizeof(Timestamp) + kIdSize) return make_decoding_fault(record);
   visitor.visit_orphan(parse_inode_id(record.key()), read_big_endian<Timestamp>(record.key(), 1));
@@ -149,7 +140,7 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
     case Table::kBlob:
       return decode_blob(record, visitor);
     case Table::kBlockRange:
-      return decode_block_range(record, visitor);
+      return parse_block_range(record) ? std::nullopt : std::optional(make_decoding_fault(record));
     case Table::kOrphan:
       return decode_orphan(record, visitor);
     case Table::kWidening:
@@ -161,9 +152,16 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
   }
 }
 
-bool is_ignored_entry(const pb::Record& record, const FsckOptions& options) {
-  return get_table(record.key()) == Table::kWideEntry && record.key().size() > kIdSize &&
-         options.lost_wide_directory_ids.contains(read_big_endian<InodeId>(record.key(), 1));
+bool is_ignored_record(const pb::Record& record, const FsckOptions& options) {
+  const Table table = get_table(record.key());
+  return (table == Table::kWideEntry || table == Table::kWidening) && record.key().size() > kIdSize &&
+         options.widening_directory_ids.contains(read_big_endian<InodeId>(record.key(), 1));
+}
+
+std::optional<BlockRange> parse_block_range(const pb::Record& record) {
+  if (record.key().size() != 1 + 2 * kIdSize || record.value().size() != kIdSize) return std::nullopt;
+  return BlockRange{read_big_endian<std::uint64_t>(record.value(), 0),
+                    read_big_endian<std::uint64_t>(record.key(), 1 + kIdSize)};
 }
 
 std::uint32_t get_expected_reference_count(const pb::Attributes& attributes) {

@@ -35,8 +35,6 @@ class RecordVisitor {
   virtual void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) = 0;
   // For the chunks after the first.
   virtual void visit_chunk(ChunkName chunk, const pb::Chunk& record) = 0;
-  // For the ranges of a block map after the first.
-  virtual void visit_block_range(InodeId inode_id, BlockRange blocks) = 0;
   virtual void visit_blob(BlobName blob, std::uint64_t size) = 0;
   // Once for each blob that the extents of `chunk` name. `end` is the least size that covers them.
   virtual void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) = 0;
@@ -49,8 +47,11 @@ class RecordVisitor {
 // Passes the content of `record` to `visitor`, unless it cannot be decoded. Returns its first fault.
 std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visitor);
 
-// True for a wide entry of one of options.lost_wide_directory_ids.
-bool is_ignored_entry(const pb::Record& record, const FsckOptions& options);
+// See FsckOptions.widening_directory_ids.
+bool is_ignored_record(const pb::Record& record, const FsckOptions& options);
+
+// Absent if the record of Table::kBlockRange is malformed.
+std::optional<BlockRange> parse_block_range(const pb::Record& record);
 
 // The number of entries that must name the inode.
 std::uint32_t get_expected_reference_count(const pb::Attributes& attributes);

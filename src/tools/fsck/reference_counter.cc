@@ -17,8 +17,8 @@ void add_fault(Finding& finding, FaultKind kind, fmt::format_string<Arguments...
 
 }  // namespace
 
-ReferenceCounter::ReferenceCounter(std::function<bool(const ObjectName&)> is_selected, Timestamp revived_at)
-    : is_selected_(std::move(is_selected)), revived_at_(revived_at) {
+ReferenceCounter::ReferenceCounter(std::function<bool(const ObjectName&)> is_selected)
+    : is_selected_(std::move(is_selected)) {
   if (is_selected_(kRootInodeId)) inodes_.try_emplace(kRootInodeId);
 }
 
@@ -46,11 +46,7 @@ void ReferenceCounter::visit_chunk(ChunkName chunk, const pb::Chunk& record) {
   if (!is_selected_(chunk.inode_id)) return;
   InodeCounts& inode = inodes_[chunk.inode_id];
   inode.chunk_indexes.add(chunk.index);
-  inode.content.add_chunk(chunk.index, record);
-}
-
-void ReferenceCounter::visit_block_range(InodeId inode_id, BlockRange blocks) {
-  if (is_selected_(inode_id)) inodes_[inode_id].content.add_block_range(blocks);
+  inode.max_chunk_epoch = std::max(inode.max_chunk_epoch, record.data_epoch());
 }
 
 void ReferenceCounter::visit_blob(BlobName blob, std::uint64_t size) {
@@ -106,16 +102,17 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
     finding.leaked_chunk_count = inode.chunk_indexes.count_values();
     return finding;
   }
-  // The removal of a file that a revival has damaged ends its faults, although only a repair frees it.
-  if (revived_at_ != 0 && inode.attributes->link_count() == 0 && inode.unlinked_at) return finding;
+  if (inode.attributes->is_suspect() && inode.attributes->link_count() != 0)
+    add_fault(finding, FaultKind::kSuspectContent, "inode {} may have lost data", inode_id);
   if (!IntervalSet(inode.attributes->stripes().reserved_bounds()).contains(inode.chunk_indexes)) {
     add_fault(finding, FaultKind::kUnreservedChunk,
               "inode {} has chunks outside its reserved ranges: change_time={}", inode_id,
               inode.attributes->change_time());
   }
-  if (const auto inconsistency = inode.content.find_inconsistency(*inode.attributes, revived_at_)) {
-    add_fault(finding, FaultKind::kInconsistentContent, "inode {} {}: change_time={}", inode_id,
-              *inconsistency, inode.attributes->change_time());
+  if (const std::uint64_t epoch = inode.attributes->stripes().data_epoch(); inode.max_chunk_epoch > epoch) {
+    add_fault(finding, FaultKind::kInconsistentContent,
+              "inode {} has data_epoch={}, and a chunk with data_epoch={}: change_time={}", inode_id, epoch,
+              inode.max_chunk_epoch, inode.attributes->change_time());
   }
   if (inode.attributes->link_count() == 0 && !inode.unlinked_at) {
     add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",

@@ -8,7 +8,6 @@
 #include <variant>
 
 #include "protocol/interval_set.h"
-#include "tools/fsck/content_check.h"
 #include "tools/fsck/record_decoder.h"
 
 namespace shoal::fsck {
@@ -28,13 +27,11 @@ struct Finding {
 
 class ReferenceCounter final : public RecordVisitor {
  public:
-  // `revived_at` is the timestamp of the last revival of any set, or 0.
-  ReferenceCounter(std::function<bool(const ObjectName&)> is_selected, Timestamp revived_at);
+  explicit ReferenceCounter(std::function<bool(const ObjectName&)> is_selected);
 
   void visit_inode(const pb::Attributes& attributes) override;
   void visit_entry(const EntryKeyParts& key, bool is_wide, const pb::Entry& entry) override;
   void visit_chunk(ChunkName chunk, const pb::Chunk& record) override;
-  void visit_block_range(InodeId inode_id, BlockRange blocks) override;
   void visit_blob(BlobName blob, std::uint64_t size) override;
   void visit_blob_reference(BlobName blob, std::uint64_t end, ChunkName chunk) override;
   void visit_orphan(InodeId inode_id, Timestamp unlinked_at) override;
@@ -62,7 +59,7 @@ class ReferenceCounter final : public RecordVisitor {
     std::uint64_t narrow_entry_count = 0;
     std::uint64_t wide_entry_count = 0;
     IntervalSet chunk_indexes;
-    ContentCheck content;
+    std::uint64_t max_chunk_epoch = 0;
     std::optional<Timestamp> unlinked_at;  // Of its orphan record.
   };
 
@@ -80,7 +77,6 @@ class ReferenceCounter final : public RecordVisitor {
   static Finding evaluate_blob(BlobName name, const BlobCounts& blob);
 
   std::function<bool(const ObjectName&)> is_selected_;
-  Timestamp revived_at_;
   absl::btree_map<InodeId, InodeCounts> inodes_;
   absl::btree_map<BlobName, BlobCounts> blobs_;
   std::optional<Timestamp> oldest_intent_time_;

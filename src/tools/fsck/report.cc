@@ -43,6 +43,8 @@ std::string_view get_fault_name(FaultKind kind) {
       return "unreserved_chunk";
     case FaultKind::kInconsistentContent:
       return "inconsistent_content";
+    case FaultKind::kSuspectContent:
+      return "suspect_content";
     case FaultKind::kMissingOrphanRecord:
       return "missing_orphan_record";
     case FaultKind::kStalledOperation:
@@ -55,13 +57,15 @@ std::string_view get_fault_name(FaultKind kind) {
   return "unknown";
 }
 
+// Half of the list is kept for the files that could be freed, so that no other fault hides all of them.
+void FsckReport::add_misnamed_inode(MisnamedInode inode) {
+  if (misnamed_inodes.size() < kMaxMisnamedInodeCount / (inode.lacks_links() ? 1 : 2))
+    misnamed_inodes.push_back(std::move(inode));
+}
+
 void FsckReport::add_fault(Fault fault) {
   ++fault_count;
   if (fault.inode_id != 0 || fault_count <= kMaxListedFaultCount) faults.push_back(std::move(fault));
-}
-
-void FsckReport::add_unsafe_file(std::uint64_t inode_id) {
-  min_unsafe_file_id = std::min(min_unsafe_file_id, inode_id - get_first_hash(get_slot(inode_id)));
 }
 
 }  // namespace shoal

@@ -30,8 +30,12 @@ struct FsckOptions {
   // If set, it takes the listed faults, with their paths, whenever the report has more than
   // kMaxListedFaultCount. The report keeps only later ones.
   std::function<void(const Fault&)> consume_fault{};
-  // For a repair: the wide entries of these directories do not count as names.
-  std::set<std::uint64_t> lost_wide_directory_ids{};
+  // False for a repair, which needs neither suspect files nor the faults' messages and paths.
+  bool lists_faults = true;
+  // For a repair: the Widening records and the wide entries of these directories are ignored.
+  std::set<std::uint64_t> widening_directory_ids{};
+  // Called with the number of records in each page of a scan.
+  std::function<void(std::size_t)> count_records = [](std::size_t /*record_count*/) {};
 };
 
 enum class FaultKind : std::uint8_t {
@@ -52,6 +56,7 @@ enum class FaultKind : std::uint8_t {
   kBlobReferenceCount,
   kUnreservedChunk,
   kInconsistentContent,
+  kSuspectContent,
   kMissingOrphanRecord,
   kStalledOperation,
   kReplicaMismatch,
@@ -89,9 +94,11 @@ struct FsckReport {
   static constexpr std::size_t kMaxMisnamedInodeCount = 100'000;
 
   void add_fault(Fault fault);
-  // For a file that may have more names than links, now or once a prepared step is applied.
-  void add_unsafe_file(std::uint64_t inode_id);
+  void add_misnamed_inode(MisnamedInode inode);
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
+  [[nodiscard]] bool has_repairable_names() const {
+    return !misnamed_inodes.empty() || !cyclic_directory_ids.empty() || !lost_wide_directory_ids.empty();
+  }
   [[nodiscard]] bool is_complete() const { return unverified_count == 0 && !may_have_missed_slots; }
 
   std::uint64_t fault_count = 0;
@@ -99,11 +106,9 @@ struct FsckReport {
   std::set<std::string> unrepairable_blob_keys;
 
   // The faults that a repair acts on.
-  std::vector<MisnamedInode> misnamed_inodes;       // The first kMaxMisnamedInodeCount.
+  std::vector<MisnamedInode> misnamed_inodes;       // At most kMaxMisnamedInodeCount.
   std::set<std::uint64_t> cyclic_directory_ids;     // One of each cycle.
   std::set<std::uint64_t> lost_wide_directory_ids;  // They have wide entries, but are missing or narrow.
-  // The least id, without its slot, that add_unsafe_file has received. That is the oldest of those files.
-  std::uint64_t min_unsafe_file_id = UINT64_MAX;
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.

@@ -1,6 +1,7 @@
 #include "tools/fsck/volume_reader.h"
 
 #include "base/runtime/async.h"
+#include "protocol/protocol_limits.h"
 #include "state/namespace/keys.h"
 
 namespace shoal::fsck {
@@ -43,6 +44,15 @@ Task<Status> scan_set(Router& router, SetId set_id, std::uint32_t page_size, con
 }
 
 }  // namespace
+
+RouterOptions make_router_options(const VolumeLayout& layout, Duration request_timeout) {
+  RouterOptions options{.request_timeout = request_timeout};
+  for (const auto& [set_id, replica_set] : layout.get_sets()) {
+    for (const pb::ServerEndpoint& server : replica_set.servers())
+      options.seed_addresses.push_back(server.address());
+  }
+  return options;
+}
 
 Task<Result<SetDescriptions>> describe_sets(Router& router) {
   const std::vector<SetId> set_ids = list_sets(router.get_layout());
@@ -92,6 +102,25 @@ Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,
     }
   }
   co_return attributes_by_id;
+}
+
+Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end) {
+  pb::SetRequest request;
+  request.mutable_scan_records()->set_begin(std::move(begin));
+  request.mutable_scan_records()->set_end(std::move(end));
+  request.mutable_scan_records()->set_limit(kMaxListingPageSize);
+  const SlotSet slots(Interval{slot, slot + 1});
+  SHOAL_CO_ASSIGN(std::vector<SetReply> replies, co_await router.call_owners(slots, std::move(request)));
+  co_return std::move(replies.front().response);
+}
+
+Task<Result<std::optional<pb::Attributes>>> fetch_stored_attributes(Router& router, InodeId inode_id) {
+  const std::string key = make_inode_key(inode_id);
+  SHOAL_CO_ASSIGN(const pb::SetResponse page,
+                  co_await scan_slot(router, get_slot(inode_id), key, key + '\0'));
+  pb::Inode inode;
+  if (page.records().empty() || !inode.ParseFromString(page.records(0).value())) co_return std::nullopt;
+  co_return std::optional(std::move(*inode.mutable_attributes()));
 }
 
 }  // namespace shoal::fsck

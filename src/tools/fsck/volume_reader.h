@@ -15,6 +15,9 @@ using RecordPage = google::protobuf::RepeatedPtrField<pb::Record>;
 // Called concurrently for different sets.
 using PageHandler = std::function<Task<Status>(SetId, const RecordPage&)>;
 
+// For a session whose seeds are all servers of `layout`.
+RouterOptions make_router_options(const VolumeLayout& layout, Duration request_timeout);
+
 Task<Result<SetDescriptions>> describe_sets(Router& router);
 
 // The tables that hold files, directories and intents.
@@ -25,7 +28,13 @@ constexpr std::array kScannedTables = {Table::kBlob,     Table::kBlockRange, Tab
 Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
                          std::span<const Table> tables = kScannedTables);
 
-// Omits inodes that are missing or locked by a transaction.
+// Returns the first page of the keys in [begin, end) that the owner of `slot` has.
+Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end);
+
+// Absent only if the inode is missing or malformed.
+Task<Result<std::optional<pb::Attributes>>> fetch_stored_attributes(Router& router, InodeId inode_id);
+
+// Omits inodes that are missing, locked or leased, and may omit those with large attributes.
 Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,
                                                                  std::vector<InodeId> inode_ids);
 

@@ -1,7 +1,8 @@
-"""Set 1 is down while set 2 is revived, and returns while the store is down. One name of a file that the revival has
-left with two names and one link is then removed. The other must stay readable. With --control, the store runs.
+"""Set 1 is down while set 2 is revived, and returns while the store is down. The revival gives a file two names and one
+link. Set 2 must not serve the second name before the recovery. Afterwards, one name must survive the other's removal.
+With --control, the store runs.
 """
-# Properties: seconds=55
+# Properties: seconds=75
 import errno
 import signal
 import time
@@ -28,7 +29,16 @@ def check_promise():
         cluster.stop_nodes(*(node.name for node in cluster.list_store_members()))
     for name in intact_names:
         cluster[name].start()
-    require_within(lambda: client.unlink(intact) in (0, -errno.ENOENT), 60, "the removal")
+    if not IS_CONTROL:
+        if (result := cluster.connect_client("5s").read_file(revived)) != -errno.ETIMEDOUT:
+            return f"the revived set served a client before the recovery: {result=}"
+        for node in cluster.list_store_members():
+            node.start()
+    require(cluster.wait_until_healthy(), "the recovery did not end")
+    if (result := client.unlink(intact)) != -errno.ESHUTDOWN:
+        return f"a client from before the revival was not evicted: {result=}"
+    client = cluster.connect_client()
+    require(client.unlink(intact) == 0, "unlink failed")
     time.sleep(42)  # The grace period of an unlinked file is 34 s.
     result = client.read_file(revived)
     return result != b"content" and f"the remaining name is unreadable: {result=}"

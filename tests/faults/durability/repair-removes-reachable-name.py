@@ -1,5 +1,5 @@
 """A directory moves out of its parent, which is then removed. Both inodes are on set 2, whose survivor misses that.
-`fsck --repair` must keep the name on the intact set. With --control, the former parent is on the intact set.
+The recovery must keep the name on the intact set. With --control, the former parent is on the intact set.
 """
 # Properties: seconds=20
 import signal

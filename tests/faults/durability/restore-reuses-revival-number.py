@@ -17,8 +17,7 @@ def check_promise():
     first, *others = (cluster[name] for name in cluster.list_members(1))
     cluster.revive_set(1, first, others)
     require_within(lambda: cluster.get_set(1)["health"] == "healthy", 120, "the revival of set 1")
-    cluster.run_checked("fsck", "--repair")
-    time.sleep(2)  # Set 1 learns of the repair.
+    cluster.run_checked("fsck")
 
     stopped_nodes = [] if IS_CONTROL else [first, *others]
     cluster.stop_nodes(*(node.name for node in stopped_nodes))
@@ -35,6 +34,7 @@ def check_promise():
         node.start()
     require(cluster.wait_until_healthy(), "the restored cluster is not healthy")
 
+    cluster.run_checked("fsck", "--accept", "/")
     client = cluster.connect_client()
     require(all(client.unlink(old) == 0 for old, _ in pairs), "unlink failed")
     time.sleep(42)  # The grace period of an unlinked file is 34 s.

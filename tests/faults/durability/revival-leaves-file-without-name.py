@@ -1,11 +1,10 @@
 """One old file is renamed from set 1 to set 2, and one the other way. Set 2 is revived from a member that missed both
-renames, which leaves one file no name and the other two. After `fsck --repair`, one of the two names is removed.
-With --early-removal, that precedes the repair. With --control, the member stops after the renames.
-With --unrepaired, each file must have exactly one of its two names before any repair.
+renames, which leaves one file no name and the other two. After the recovery, one of the two names is removed.
+With --control, the member stops after the renames.
+With --exact-names, each file must have exactly one of its two names.
 A directory whose inode is on set 2 also moves within set 1, which leaves it a wrong parent id.
 """
-# Properties: seconds=20 variant=early-removal
-import os
+# Properties: seconds=20
 import signal
 import sys
 import time
@@ -32,25 +31,22 @@ def check_promise():
     time.sleep(3)
     cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(), "the revived set is not healthy")
+    cluster.run_checked("fsck", "--accept", f"{intact}/sent")  # It may have been written just before its rename.
     client = cluster.connect_client()
-    if "--unrepaired" in sys.argv:
+    if "--exact-names" in sys.argv:
         for paths in renames.items():
             if (results := [client.read_file(path) for path in paths]).count(b"content") != 1:
                 return f"{paths[0]} does not have exactly one of its names: {results=}"
         return None
     mount_path = cluster.mount_volume()
-    if "--early-removal" in sys.argv:
-        os.unlink(f"{mount_path}{revived}/sent")
-        if client.read_file(f"{intact}/sent") != b"content" or read_file(f"{mount_path}{intact}/sent") != b"content":
-            return "the removal of one name has made the other unreadable"
-    repair = cluster.run_admin("fsck", "--repair")
+    report = cluster.run_admin("fsck")
     client.unlink(f"{revived}/sent")
     for old_path, new_path in renames.items():
         results = [client.read_file(path) for path in (old_path, new_path, f"/lost+found/{inode_numbers[old_path]}")]
         if results.count(b"content") != 1:
             return f"{old_path} does not have exactly one name: {results=}"
-    if repair.returncode != 0:
-        return f"the volume is not clean after the repair: {repair.stdout}"
+    if report.returncode != 0:
+        return f"the volume is not clean after the recovery: {report.stdout}"
     if read_file(f"{mount_path}{parent}{moved}/file") != b"content":
         return "the file in the moved directory has other content"
 

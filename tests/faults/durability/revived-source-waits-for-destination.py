@@ -1,8 +1,20 @@
-"""The source of a move is revived while the destination is down. The root directory's slot is not part of the move.
+"""The source of a move is revived while the destination is down. The status must name that set, no client may be
+served until it returns, and the move must then finish.
 With --control, the destination keeps running.
 """
 # Properties: seconds=25
-from harness import IS_CONTROL, Cluster, publish_files, require, require_within, run_test
+import errno
+
+from harness import (
+    IS_CONTROL,
+    Cluster,
+    count_read_results,
+    publish_files,
+    require,
+    require_within,
+    run_test,
+    wait_until,
+)
 
 
 def check_promise():
@@ -23,15 +35,18 @@ def check_promise():
     cluster.stop_nodes(*stopped_names)
     cluster.revive_set(1, survivor, lost_members)
     require_within(lambda: cluster.get_set(1)["health"] == "healthy", 60, "the rebuild")
-    result = client.publish_file("/file")
+    if not IS_CONTROL:
+        if not wait_until(lambda: "start or revive set 2" in " ".join(cluster.get_status()["warnings"]), 30):
+            return "the status does not name the set for which the recovery waits"
+        if (result := cluster.connect_client("3s").publish_file("/file")) != -errno.ETIMEDOUT:
+            return f"the revived source served a client before the recovery: {result=}"
 
     for name in stopped_names:
         cluster[name].start()
     cluster.run_checked("rebalance", "limit", 0)
     require(cluster.wait_until_healthy() and cluster.wait_for_balance(120), "the move did not finish")
-    require(cluster.locate_path("/")["inode"]["set_id"] == 1, "the root directory has moved")
-    if result != 0:
-        return f"the revived source did not serve a slot outside its move: {result=}"
+    counts = count_read_results(cluster, [f"/{index}/file" for index in range(24)], 500_000)
+    return counts != {"intact": 24} and f"the files are {counts}"
 
 
 run_test(check_promise)

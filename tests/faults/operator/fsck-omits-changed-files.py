@@ -4,7 +4,7 @@ fsck must report the files. With --control, no file changes after the revival.
 """
 # Properties: seconds=5
 from harness import IS_CONTROL, Cluster, require, run_test
-from harness.lost_appends import PATHS, append_content, append_without_member, check_damage_report
+from harness.lost_appends import APPEND_SIZE, PATHS, append_content, append_without_member, check_damage_report
 
 
 def check_fsck():
@@ -15,7 +15,7 @@ def check_fsck():
     if not IS_CONTROL:
         client = cluster.connect_client(raises_errors=True)
         for path in PATHS:
-            append_content(client, path)
+            append_content(client, path, APPEND_SIZE)
         client.disconnect()
     return check_damage_report(cluster)
 

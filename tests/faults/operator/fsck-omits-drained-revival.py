@@ -3,10 +3,8 @@
 With --control, there is no drain.
 """
 # Properties: seconds=5
-import os
-
 from harness import IS_CONTROL, Cluster, require, run_test
-from harness.lost_appends import PATHS, append_without_member, check_damage_report
+from harness.lost_appends import append_without_member, check_damage_report
 
 
 def check_fsck():
@@ -21,10 +19,7 @@ def check_fsck():
     require(cluster.wait_for_balance(120), "the volume is not balanced")
     if violation := check_damage_report(cluster):
         return violation
-    mount_point = cluster.mount_volume()
-    for path in PATHS:
-        os.utime(mount_point + path)
-    return cluster.run_admin("fsck").returncode != 0 and "fsck is not clean after the files' times have been set"
+    return cluster.run_admin("fsck").returncode != 0 and "fsck is not clean after the files have been accepted"
 
 
 run_test(check_fsck)

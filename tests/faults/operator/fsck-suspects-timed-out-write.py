@@ -18,6 +18,8 @@ def check_fsck():
     file = client.open_file(path, os.O_RDWR | os.O_CREAT)
     client.library.write_range(file, b"a" * MIB, HOLE_END)
     client.library.close(file)
+    # A later change on set 2 proves that its survivor has that write.
+    client.publish_file(make_directory_on_set(cluster, client, "later", 2) + "/file")
     cluster.run_checked("fsck", "--require-all-replicas")
     writer = cluster.connect_client("3s")
     file = writer.open_file(path, os.O_RDWR)
@@ -28,8 +30,7 @@ def check_fsck():
     survivor, *lost_members = (cluster[name] for name in members)
     cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(), "the revived set is not healthy")
-    report = cluster.run_admin("fsck", "--repair").stdout
-    return "inconsistent_content" in report and "fsck reports an intact file as inconsistent_content"
+    return cluster.run_admin("fsck").returncode != 0 and "fsck reports an intact file"
 
 
 run_test(check_fsck)

@@ -1,5 +1,5 @@
 """A volume is full when set 2 is revived from a member that missed renames, so that files have two names or none.
-`fsck --repair` must succeed on it. With --control, the volume is not full.
+The recovery must repair them. With --control, the volume is not full.
 """
 # Properties: seconds=30
 import errno
@@ -7,7 +7,7 @@ import os
 import signal
 import time
 
-from harness import IS_CONTROL, MIB, Cluster, log, make_directory_on_set, require, run_test, wait_until
+from harness import IS_CONTROL, MIB, Cluster, log, make_directory_on_set, require, run_test
 
 
 def check_promise():
@@ -18,6 +18,7 @@ def check_promise():
     intact, revived = (make_directory_on_set(cluster, client, f"set{set_id}-", set_id) for set_id in (1, 2))
     renames = {f"{intact}/received": f"{revived}/received", f"{revived}/sent": f"{intact}/sent"}
     require(all(client.publish_file(path, b"content") == 0 for path in renames), "publish failed")
+    inode_number = client.get_inode_number(f"{intact}/received")
     paths = []
     for directory in () if IS_CONTROL else (intact, revived):
         while (result := client.publish_file(path := f"{directory}/f{len(paths)}", os.urandom(MIB))) == 0:
@@ -29,21 +30,21 @@ def check_promise():
     survivor.stop(signal.SIGTERM)
     require(all(client.rename(*pair, 0) == 0 for pair in renames.items()), "rename failed")
     time.sleep(3)
-    cluster.revive_set(2, survivor, lost_members)
-    require(cluster.wait_until_healthy(), "the revived set is not healthy")
     if not IS_CONTROL:
         # Leaves no usable byte, as another program's files would.
-        for node in cluster.list_nodes("server"):
+        for node in [survivor, *(cluster[name] for name in cluster.list_members(1))]:
             node.stop(signal.SIGTERM)
             node.settings["capacity"] = "62MiB"
-            node.start()
+            if node is not survivor:
+                node.start()
         time.sleep(5)
-    if cluster.run_admin("fsck", "--repair").returncode == 0:
-        return None
+    cluster.revive_set(2, survivor, lost_members)
+    require(cluster.wait_until_healthy(), "the revived set is not healthy")
     client = cluster.connect_client()
-    log("unlink results:", {client.unlink(path) for path in paths[:100]})
-    has_recovered = wait_until(lambda: cluster.run_admin("fsck", "--repair", is_quiet=True).returncode == 0, 180, 3)
-    return f"the repair failed on the full volume; after removals: {has_recovered=}"
+    require(IS_CONTROL or client.mkdir("/directory", 0o755) == -errno.ENOSPC, "the volume is not full")
+    cluster.run_checked("fsck", "--accept", f"{intact}/sent")
+    if cluster.run_admin("fsck").returncode != 0 or client.read_file(f"/lost+found/{inode_number}") != b"content":
+        return "the repair failed on the full volume"
 
 
 run_test(check_promise)

@@ -4,8 +4,9 @@
 
 #include "control/config/admin_changes.h"
 #include "control/config/cluster_status.h"
+#include "control/config/legacy/unrepaired_revival.h"
 #include "control/config/membership_changes.h"
-#include "control/config/set_revival.h"
+#include "control/config/recovery.h"
 #include "control/config/stop_check.h"
 #include "simulator/simulation.h"
 
@@ -493,23 +494,35 @@ TEST_F(PlanningTest, OnlyTheFirstOfTwoChangesOfOneVersionApplies) {
   EXPECT_EQ(configuration_.apply_change(change).code(), ErrorCode::kConflict);
 }
 
-TEST_F(PlanningTest, PublishesARevivalUnderAnEarlierReleaseOnce) {
+TEST_F(PlanningTest, RecoversFromARevivalUnderAnEarlierReleaseOnce) {
   create_one_set();
+  EXPECT_FALSE(has_unrepaired_revival(monitor_));
   pb::ConfigurationChange change = configuration_.begin_change();
-  plan_uncounted_revival(monitor_, change);
-  EXPECT_FALSE(change.has_layout());
   (*change.add_sets() = *configuration_.find_set(1)).mutable_revival()->set_version(change.version());
   ASSERT_TRUE(configuration_.apply_change(change));
+  EXPECT_TRUE(has_unrepaired_revival(monitor_));
 
   change = configuration_.begin_change();
-  plan_uncounted_revival(monitor_, change);
+  plan_recovery(configuration_, /*incarnation_id=*/7, /*checks_all_files=*/true, change);
   ASSERT_TRUE(configuration_.apply_change(change));
   EXPECT_EQ(configuration_.get_layout().get_revival_count(), 1);
   EXPECT_EQ(configuration_.get_layout().get_version(), change.version());
+  EXPECT_FALSE(has_unrepaired_revival(monitor_));
+}
+
+TEST_F(PlanningTest, ARevivalRestartsARecoveryAndKeepsItsScope) {
+  create_one_set();
+  pb::ConfigurationChange change = configuration_.begin_change();
+  plan_recovery(configuration_, /*incarnation_id=*/7, /*checks_all_files=*/true, change);
+  change.mutable_volume()->mutable_recovery()->set_phase(pb::Recovery::REPAIRING_NAMES);
+  ASSERT_TRUE(configuration_.apply_change(change));
 
   change = configuration_.begin_change();
-  plan_uncounted_revival(monitor_, change);
-  EXPECT_FALSE(change.has_layout());
+  plan_recovery(configuration_, /*incarnation_id=*/9, /*checks_all_files=*/false, change);
+  EXPECT_EQ(change.volume().incarnation().version(), change.version());
+  EXPECT_EQ(change.volume().recovery().phase(), pb::Recovery::MARKING_FILES);
+  EXPECT_EQ(change.volume().recovery().previous_version(), 0);
+  EXPECT_TRUE(change.volume().recovery().checks_all_files());
 }
 
 TEST_F(PlanningTest, SnapshotKeepsEveryRecordAndDetectsDamage) {

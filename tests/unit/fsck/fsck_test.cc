@@ -82,18 +82,12 @@ TEST_F(FsckTest, CountsAConsistentVolumeInOneScan) {
   EXPECT_EQ(report.scan_count, 1);
 }
 
-TEST_F(FsckTest, FileIsUnverifiedWhileAWriteFromBeforeTheRevivalIsOpen) {
-  volume.edit_attributes(striped_id, [](pb::Attributes& attributes) {
-    attributes.set_change_time(100);
-    attributes.mutable_stripes()->mutable_open_writes()->set_count(1);
-  });
-  records[make_key(Table::kTruncated, striped_id)] = "";
-  for (const Timestamp revived_at : {0U, 50U, 200U}) {
-    volume.get_description(1).mutable_counters()->set_revived_at(revived_at);
-    const FsckReport report = volume.run_fsck();
-    EXPECT_TRUE(report.is_clean());
-    EXPECT_EQ(report.unverified_count, revived_at > 100 ? 1 : 0);
-  }
+TEST_F(FsckTest, ReportsASuspectFile) {
+  volume.edit_attributes(striped_id, [](pb::Attributes& attributes) { attributes.set_is_suspect(true); });
+  const FsckReport report = volume.run_fsck();
+  ASSERT_EQ(report.faults.size(), 1);
+  EXPECT_EQ(report.faults.front().kind, FaultKind::kSuspectContent);
+  EXPECT_EQ(report.faults.front().inode_id, striped_id);
 }
 
 TEST_F(FsckTest, AcceptsHardLinksOrphansAndTruncatedBlobs) {

@@ -1,0 +1,21 @@
+#include "control/config/legacy/unrepaired_revival.h"
+
+namespace shoal {
+
+bool has_unrepaired_revival(const ServerMonitor& monitor) {
+  const Configuration& configuration = monitor.get_configuration();
+  const pb::VolumeRecord& volume = configuration.get_volume();
+  if (!configuration.has_volume() || volume.is_reconciling() || volume.incarnation().version() != 0)
+    return false;
+  // Releases before 0.3.0 kept no count.
+  const auto was_revived = [](const auto& set) { return set.second.revival().version() != 0; };
+  std::uint64_t revival_count = std::ranges::any_of(configuration.get_sets(), was_revived) ? 1 : 0;
+  for (const auto& [name, report] : monitor.get_reports()) {
+    if (report.heartbeat.volume_id() == volume.id())
+      revival_count = std::max(revival_count, report.heartbeat.revival_count());
+  }
+  const VolumeLayout& layout = configuration.get_layout();
+  return std::max(revival_count, layout.get_revival_count()) > layout.get_repaired_revival_count();
+}
+
+}  // namespace shoal

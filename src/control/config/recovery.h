@@ -1,0 +1,50 @@
+// A recovery makes the volume consistent after acknowledged changes were lost, and serves no client
+// meanwhile.
+//
+// 1. The store records a new, fenced VolumeIncarnation, in the same change as the revival that causes it.
+// 2. Every intact set logs that incarnation, and then every revived set. Until then a revived set answers no
+//    request for a slot, so a set that has not logged the fence only sees the outage continue.
+// 3. The RepairFunction marks the files that may have lost data, and then repairs the names.
+// 4. Every set ends its fence, once the leases of the previous incarnation have expired.
+//
+// The store records the phase, and each phase can be repeated, so the next configuration leader continues.
+// A further revival starts again from step 1. server/service/recovery_fence.h has the sets' part.
+#pragma once
+
+#include "base/runtime/async.h"
+#include "control/config/config_store.h"
+#include "routing/repair_request.h"
+
+namespace shoal {
+
+// Adds step 1 to `change`, whose version must be final. A running recovery is superseded.
+void plan_recovery(const Configuration& configuration, std::uint64_t incarnation_id, bool checks_all_files,
+                   pb::ConfigurationChange& change);
+
+class RecoveryRunner {
+ public:
+  RecoveryRunner(Transport& transport, ConfigStore& store, RepairFunction repair_volume);
+
+  // Starts to run the configuration's recovery, if it has a new one.
+  void follow_configuration();
+  // Returns the current step, and why the last attempt has failed.
+  [[nodiscard]] std::string describe_progress() const;
+
+ private:
+  Task<> run_attempts();
+  Task<Status> run_attempt();
+  // Calls every set. Returns the time for which a client may answer calls from its caches.
+  Task<Result<Duration>> send_incarnation(pb::SetIncarnation order);
+  Task<Status> finish_phase(pb::Recovery::Phase finished_phase);
+
+  Transport& transport_;
+  ConfigStore& store_;
+  const Configuration& configuration_;
+  RepairFunction repair_volume_;
+  pb::VolumeIncarnation incarnation_;  // Of the recovery that task_ runs.
+  std::string step_ = "starting";
+  std::string last_failure_;
+  TaskScope task_;
+};
+
+}  // namespace shoal

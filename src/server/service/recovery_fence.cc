@@ -1,0 +1,59 @@
+#include "server/service/recovery_fence.h"
+
+namespace shoal {
+namespace {
+
+// False for the work of servers, and for an administrator's commands that have no session.
+bool is_client_request(const Peer& peer, const pb::SetRequest& request) {
+  if (peer.role == Role::kServer) return false;
+  return peer.role != Role::kAdministrator || request.has_retry_id() || request.has_opener_session_id();
+}
+
+Status check_recovery_version(const SetState& state, const pb::SetRequest& request) {
+  const pb::VolumeIncarnation& incarnation = state.get_incarnation();
+  if (request.recovery_version() == (incarnation.is_fenced() ? incarnation.version() : 0)) return {};
+  return make_error(ErrorCode::kUnavailable, "recovery_version={} is not that of the fence of replica set {}",
+                    request.recovery_version(), state.get_set_id());
+}
+
+Error make_fence_error() { return {ErrorCode::kUnavailable, "the volume is being recovered"}; }
+
+}  // namespace
+
+Status RecoveryFence::start_request(const LeaderContext& context, const Peer& peer, pb::SetRequest& request) {
+  if (request.has_ping()) return {};
+  if (request.recovery_version() != 0) {
+    if (peer.role != Role::kServer)
+      return Error{ErrorCode::kAccessDenied, "only a server may set recovery_version"};
+    SHOAL_TRY(check_recovery_version(context.state, request));
+  }
+  if (context.is_awaiting_recovery() && (request.has_slot() || request.has_slots()))
+    return make_fence_error();
+  // A new set learns the incarnation with its initialization.
+  if (!is_client_request(peer, request) || !context.state.is_initialized()) return {};
+  const std::uint64_t incarnation_id = context.state.get_incarnation().id();
+  if (request.has_incarnation_id() && request.incarnation_id() != incarnation_id)
+    return make_recovery_eviction();
+  if (context.is_fenced()) return make_fence_error();
+  request.clear_incarnation_id();
+  incarnation_id_ = incarnation_id;
+  return {};
+}
+
+void RecoveryFence::finish_request(const LeaderContext& context, SetReply& reply) const {
+  if (!incarnation_id_) return;
+  if (*incarnation_id_ == context.state.get_incarnation().id()) {
+    reply.response.set_incarnation_id(*incarnation_id_);
+  } else {
+    reply = make_reply(make_fence_error());
+  }
+}
+
+Status check_fenced_mutation(const SetState& state, const pb::SetRequest& request) {
+  // A leader uses these to end the leases of evicted clients, for which a repair may wait.
+  if (request.has_change_page_lease() || request.has_list_watcher()) return {};
+  return request.has_retry_id() || request.has_repair_directory() ? check_recovery_version(state, request)
+                                                                  : Status();
+}
+
+}  // namespace shoal

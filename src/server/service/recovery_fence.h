@@ -1,0 +1,25 @@
+// Decides which requests a set serves during and after a recovery; see control/config/recovery.h.
+#pragma once
+
+#include "server/service/leader_context.h"
+
+namespace shoal {
+
+// Checks one request, when it arrives and again before its reply.
+class RecoveryFence {
+ public:
+  // Fails with kUnavailable while the request must wait, and with kEvicted if its session predates the last
+  // recovery. Removes request.incarnation_id.
+  Status start_request(const LeaderContext& context, const Peer& peer, pb::SetRequest& request);
+  // Adds the incarnation to `reply`, or replaces it if a recovery has begun meanwhile.
+  void finish_request(const LeaderContext& context, SetReply& reply) const;
+
+ private:
+  std::optional<std::uint64_t> incarnation_id_;  // That in which a client's request was admitted.
+};
+
+// Fails with kUnavailable if `request` changes names, attributes or content, and was admitted before the
+// fence began, or by a recovery that has ended.
+Status check_fenced_mutation(const SetState& state, const pb::SetRequest& request);
+
+}  // namespace shoal

@@ -1,0 +1,57 @@
+#include "tools/fsck/block_check.h"
+
+#include "protocol/stripes.h"
+#include "state/namespace/keys.h"
+#include "tools/fsck/record_decoder.h"
+#include "tools/fsck/volume_reader.h"
+
+namespace shoal::fsck {
+namespace {
+
+Task<Result<bool>> has_short_chunk(Router& router, const pb::Attributes& attributes, BlockRange blocks) {
+  const std::uint64_t end = std::min(blocks.end, count_file_blocks(attributes.size())) * kFileBlockSize;
+  for (std::uint64_t offset = std::max(blocks.begin * kFileBlockSize, kChunkSize); offset < end;) {
+    const ChunkIndex index = get_chunk_index(offset);
+    offset = std::min(end, get_chunk_start(index) + kChunkSize);
+    const std::string key = make_chunk_key(attributes.inode_id(), index);
+    SHOAL_CO_ASSIGN(
+        const pb::SetResponse page,
+        co_await scan_slot(router, get_chunk_slot(attributes.inode_id(), index), key, key + '\0'));
+    pb::Chunk chunk;
+    if (page.records().empty() || !chunk.ParseFromString(page.records(0).value()) ||
+        get_data_end(index, chunk) <= offset - kFileBlockSize) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
+}  // namespace
+
+std::uint64_t get_data_end(ChunkIndex index, const pb::Chunk& chunk) {
+  if (chunk.extents().empty()) return 0;
+  const pb::Extent& last = *chunk.extents().rbegin();
+  return get_chunk_start(index) + last.offset() + last.length();
+}
+
+Task<Result<bool>> has_block_without_data(Router& router, const pb::Attributes& attributes) {
+  const std::string prefix = make_key(Table::kBlockRange, attributes.inode_id());
+  std::string cursor = attributes.block_map().other_block_count() == 0 ? "" : prefix;
+  std::vector<BlockRange> ranges(1, {.end = attributes.block_map().prefix_block_count()});
+  while (true) {
+    for (const BlockRange& blocks : ranges) {
+      SHOAL_CO_ASSIGN(const bool is_short, co_await has_short_chunk(router, attributes, blocks));
+      if (is_short) co_return true;
+    }
+    if (cursor.empty()) co_return false;
+    SHOAL_CO_ASSIGN(const pb::SetResponse page, co_await scan_slot(router, get_slot(attributes.inode_id()),
+                                                                   cursor, get_prefix_end(prefix)));
+    cursor = page.next_key();
+    ranges.clear();
+    for (const pb::Record& record : page.records()) {
+      if (const std::optional<BlockRange> blocks = parse_block_range(record)) ranges.push_back(*blocks);
+    }
+  }
+}
+
+}  // namespace shoal::fsck

@@ -1,0 +1,16 @@
+// Compares a file's block map with its chunks after the first. They are on different sets, so a revival can
+// roll back either.
+#pragma once
+
+#include "routing/router.h"
+
+namespace shoal::fsck {
+
+// Returns the file offset after the last byte of `chunk`, or 0 if it has no data.
+std::uint64_t get_data_end(ChunkIndex index, const pb::Chunk& chunk);
+
+// True if the data of a chunk ends before its last mapped block. A failed write, or a hole that covers a part
+// of a block, can cause that in an intact file. Takes one request for each mapped chunk.
+Task<Result<bool>> has_block_without_data(Router& router, const pb::Attributes& attributes);
+
+}  // namespace shoal::fsck

@@ -1,0 +1,193 @@
+#include "tools/fsck/suspect_marking.h"
+
+#include <sys/stat.h>
+
+#include "protocol/inode_version.h"
+#include "protocol/stripes.h"
+#include "tools/fsck/block_check.h"
+
+namespace shoal::fsck {
+namespace {
+
+constexpr std::size_t kMaxConcurrentFileCount = 16;
+// A file with more reserved chunks counts as having one in every slot.
+constexpr std::uint64_t kMaxLocatedChunkCount = kSlotCount;
+
+// What the records of one page say about an inode.
+struct Evidence {
+  Timestamp changed_at = 0;  // Of a chunk's last write, or of an entry's creation.
+  std::uint64_t data_epoch = 0;
+  std::uint64_t data_end = 0;
+  IntervalSet chunk_indexes;
+};
+
+bool has_unfinished_write(const pb::StripeState& stripes) {
+  return stripes.has_open_writes() || stripes.append_pending();
+}
+
+class SuspectMarker {
+ public:
+  SuspectMarker(Session& session, const RepairRequest& request, const SetDescriptions& descriptions)
+      : session_(session), request_(request) {
+    for (const auto& [set_id, description] : descriptions) {
+      if (!description.identity().has_lost_after()) continue;
+      lost_after_ = std::min(lost_after_, description.identity().lost_after());
+      for (const pb::SlotAssignment& assignment : description.identity().assignments()) {
+        if (assignment.set_id() == set_id) revived_slots_.add(Interval{assignment.begin(), assignment.end()});
+      }
+    }
+  }
+
+  Task<Status> check_page(SetId set_id, const RecordPage& page) {
+    std::map<InodeId, Evidence> evidence_by_id;
+    std::vector<Task<Status>> checks;
+    for (const pb::Record& record : page) {
+      if (get_table(record.key()) == Table::kChunk) {
+        add_chunk(record, evidence_by_id);
+      } else if (get_table(record.key()) != Table::kInode) {
+        add_entry(set_id, record, evidence_by_id);
+      } else if (pb::Inode inode; inode.ParseFromString(record.value())) {
+        observe_id(inode.attributes().directory().parent_id());
+        if (inode.attributes().has_stripes() && !inode.attributes().is_suspect())
+          checks.push_back(check_striped_file(inode.attributes()));
+      }
+    }
+    std::vector<InodeId> inode_ids;
+    inode_ids.reserve(evidence_by_id.size());
+    for (const auto& [inode_id, evidence] : evidence_by_id) inode_ids.push_back(inode_id);
+    SHOAL_CO_ASSIGN(const auto attributes_by_id,
+                    co_await fetch_attributes(session_.router, std::move(inode_ids)));
+    for (const auto& [inode_id, evidence] : evidence_by_id) {
+      const auto found = attributes_by_id.find(inode_id);
+      checks.push_back(check_evidence(
+          inode_id, evidence, found == attributes_by_id.end() ? std::nullopt : std::optional(found->second)));
+    }
+    const std::vector<Status> statuses =
+        co_await await_all(session_.get_loop(), std::move(checks), kMaxConcurrentFileCount);
+    for (const Status& status : statuses) SHOAL_CO_TRY(status);
+    record_count_ += page.size();
+    request_.report_progress(fmt::format(
+        "marking files that may have lost data: record_count={} mark_count={}", record_count_, mark_count_));
+    co_return {};
+  }
+
+  [[nodiscard]] std::uint64_t get_max_id() const { return max_id_; }
+
+ private:
+  void observe_id(InodeId inode_id) {
+    max_id_ = std::max(max_id_, inode_id - get_first_hash(get_slot(inode_id)));
+  }
+
+  [[nodiscard]] bool is_revived(InodeId inode_id) const {
+    return revived_slots_.contains(get_slot(inode_id));
+  }
+
+  void add_chunk(const pb::Record& record, std::map<InodeId, Evidence>& evidence_by_id) {
+    pb::Chunk chunk;
+    if (record.key().size() != make_chunk_key(0, 0).size() || !chunk.ParseFromString(record.value())) return;
+    const ChunkKeyParts key = parse_chunk_key(record.key());
+    observe_id(key.inode_id);
+    if (!request_.recovery.checks_all_files() && !is_revived(key.inode_id) &&
+        !revived_slots_.contains(key.slot)) {
+      return;
+    }
+    Evidence& evidence = evidence_by_id[key.inode_id];
+    evidence.changed_at = std::max(evidence.changed_at, chunk.written_at());
+    evidence.data_epoch = std::max(evidence.data_epoch, chunk.data_epoch());
+    evidence.data_end = std::max(evidence.data_end, get_data_end(key.index, chunk));
+    evidence.chunk_indexes.add(key.index);
+  }
+
+  // A name that another set has acknowledged may have published content that the inode has lost.
+  void add_entry(SetId set_id, const pb::Record& record, std::map<InodeId, Evidence>& evidence_by_id) {
+    pb::Entry entry;
+    if (record.key().size() <= 1 + 2 * sizeof(InodeId) || !entry.ParseFromString(record.value())) return;
+    observe_id(parse_entry_key(record.key()).directory_id);
+    observe_id(entry.inode_id());
+    if (entry.created_at() > lost_after_ && is_revived(entry.inode_id()) &&
+        session_.router.find_owner(get_slot(entry.inode_id())) != set_id) {
+      evidence_by_id[entry.inode_id()].changed_at = entry.created_at();
+    }
+  }
+
+  [[nodiscard]] bool needs_mark(const pb::Attributes& attributes, const Evidence& evidence) const {
+    const pb::StripeState& stripes = attributes.stripes();
+    IntervalSet reserved_indexes(stripes.reserved_bounds());
+    reserved_indexes.add(0);  // The record with the epoch of a whole slot.
+    // The mark also repairs these two.
+    if (evidence.data_epoch > stripes.data_epoch() || !reserved_indexes.contains(evidence.chunk_indexes))
+      return true;
+    if (attributes.is_suspect()) return false;
+    if (is_revived(attributes.inode_id()) && evidence.changed_at > lost_after_) return true;
+    return evidence.data_end > attributes.size() && !has_unfinished_write(stripes) &&
+           stripes.truncations().empty();
+  }
+
+  Task<Status> check_evidence(InodeId inode_id, const Evidence& evidence,
+                              std::optional<pb::Attributes> attributes) {
+    if (!attributes) {
+      SHOAL_CO_ASSIGN(attributes, co_await fetch_stored_attributes(session_.router, inode_id));
+    }
+    if (!attributes || !S_ISREG(attributes->mode()) || !needs_mark(*attributes, evidence)) co_return {};
+    const auto chunks = evidence.chunk_indexes.get_intervals();
+    co_return co_await mark_file(inode_id, chunks.empty() ? 0 : chunks.back().end);
+  }
+
+  [[nodiscard]] bool has_revived_chunk(const pb::Attributes& attributes) const {
+    const IntervalSet indexes(attributes.stripes().reserved_bounds());
+    if (indexes.count_values() > kMaxLocatedChunkCount) return !revived_slots_.empty();
+    for (const Interval& interval : indexes.get_intervals()) {
+      for (ChunkIndex index = interval.begin; index < interval.end; ++index) {
+        if (revived_slots_.contains(get_chunk_slot(attributes.inode_id(), index))) return true;
+      }
+    }
+    return false;
+  }
+
+  Task<Status> check_striped_file(pb::Attributes attributes) {
+    const pb::StripeState& stripes = attributes.stripes();
+    const bool is_inode_revived = is_revived(attributes.inode_id());
+    const Timestamp changed_at =
+        stripes.chunks_changed_at() != 0 ? stripes.chunks_changed_at() : get_inode_version(attributes);
+    bool is_suspect = (changed_at > lost_after_ && has_revived_chunk(attributes)) ||
+                      (is_inode_revived && has_unfinished_write(stripes));
+    if (!is_suspect && (is_inode_revived || request_.recovery.checks_all_files())) {
+      SHOAL_CO_ASSIGN(is_suspect, co_await has_block_without_data(session_.router, attributes));
+    }
+    if (!is_suspect) co_return {};
+    co_return co_await mark_file(attributes.inode_id(), /*chunk_count=*/0);
+  }
+
+  Task<Status> mark_file(InodeId inode_id, std::uint32_t chunk_count) {
+    pb::SetRequest request;
+    request.mutable_set_attributes()->set_inode_id(inode_id);
+    request.mutable_set_attributes()->mutable_mark_suspect()->set_chunk_count(chunk_count);
+    const SetReply reply = co_await session_.call_mutation(get_slot(inode_id), std::move(request));
+    ++mark_count_;
+    co_return reply.get_status();
+  }
+
+  Session& session_;
+  const RepairRequest& request_;
+  SlotSet revived_slots_;
+  Timestamp lost_after_ = UINT64_MAX;  // The earliest of all revived sets.
+  std::uint64_t max_id_ = 0;
+  std::uint64_t record_count_ = 0;
+  std::uint64_t mark_count_ = 0;
+};
+
+}  // namespace
+
+Task<Result<std::uint64_t>> mark_suspect_files(Session& session, const RepairRequest& request,
+                                               const SetDescriptions& descriptions, std::uint32_t page_size) {
+  static constexpr std::array kTables = {Table::kInode, Table::kChunk, Table::kNarrowEntry,
+                                         Table::kWideEntry};
+  SuspectMarker marker(session, request, descriptions);
+  const auto check_page = [&marker](SetId set_id, const RecordPage& page) {
+    return marker.check_page(set_id, page);
+  };
+  SHOAL_CO_TRY(co_await scan_volume(session.router, page_size, check_page, kTables));
+  co_return marker.get_max_id();
+}
+
+}  // namespace shoal::fsck
