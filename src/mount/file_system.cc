@@ -44,8 +44,8 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       kernel_(kernel),
       options_(options),
       own_request_clock_(loop),
-      permissions_(loop, kernel, own_request_clock_, nodes_),
-      mover_(loop, client, kernel, own_request_clock_, nodes_),
+      permissions_(loop, kernel, own_request_clock_, nodes_, replies_),
+      mover_(loop, client, kernel, own_request_clock_, nodes_, replies_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),
       create_conflicts_(loop),
@@ -80,6 +80,7 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   if (context.pid != 0 || context.uid != 0) client_.set_caller_uid(context.uid);
   if (!flags.is_lookup && !flags.may_be_asynchronous)
     lookup_history_.record_other_request({context.pid, context.uid});
+  if (!flags.may_be_asynchronous) replies_.record_request(context.pid);
   if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
   return {loop_, handle, make_caller(context, flags, options_.squashes_root), flags.is_repeated};
 }

@@ -74,12 +74,14 @@ class FileSystem {
   Task<Status> create_link(Request& request, NodeId node_id, NodeLocation location);
   Task<Status> remove_file(Request& request, NodeLocation location);
   Task<Status> remove_directory(Request& request, NodeLocation location);
-  Task<Status> fail_rename(pid_t thread_id, Error error, std::array<NodeId, 2> node_ids);
+  Task<Status> fail_rename(pid_t thread_id, NodeId source_parent, Error error,
+                           std::array<NodeId, 2> node_ids);
   Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
 
   // Inodes.
   Task<Status> check_and_get_attributes(Request& request, NodeId node_id);
-  Task<Status> get_attributes(Request& request, NodeId node_id);
+  // A GETATTR with a handle precedes no permission check, and its caller can hold the inode's lock.
+  Task<Status> get_attributes(Request& request, NodeId node_id, bool has_handle = false);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
@@ -140,6 +142,7 @@ class FileSystem {
     const Status status = co_await (this->*operation)(request, std::move(arguments)...);
     if (is_own) own_request_clock_.record_reply();
     finish_request(request, status);
+    if (!flags.may_be_asynchronous) replies_.record_sent_reply(request.get_thread_id());
   }
   Request make_request(fuse_req_t handle, const RequestFlags& flags);
   void finish_request(Request& request, const Status& status);
@@ -232,8 +235,9 @@ class FileSystem {
   LookupHistory lookup_history_;
   AnonymousLookups anonymous_lookups_{loop_, client_, kernel_, nodes_};
   OwnRequestClock own_request_clock_;
+  ReplyTracker replies_{loop_, kernel_, nodes_};
   PermissionInstaller permissions_;
-  LinkCountGuard link_counts_{loop_, nodes_, permissions_};
+  LinkCountGuard link_counts_{loop_, nodes_, permissions_, replies_};
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
   FileTable files_;

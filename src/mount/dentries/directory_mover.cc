@@ -27,14 +27,14 @@ constexpr int kMaxWalkFailureCount = 100;
 }  // namespace
 
 DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                               NodeTable& nodes)
+                               NodeTable& nodes, ReplyTracker& replies)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       clock_(clock),
       nodes_(nodes),
       scanner_(loop, kernel, nodes),
-      pending_moves_(loop),
+      replies_(replies),
       plan_finished_(loop),
       arbiter_(
           loop,
@@ -233,7 +233,7 @@ Task<Result<NodeId>> DirectoryMover::add_directory(const NodeLocation& location,
   // The reply makes the kernel try the move. An own thread finds out whether it succeeded.
   nodes_.count_lookup(node_id);
   record_departure(node_id, location);
-  pending_moves_.record_reply(node_id, location.parent, thread_id);
+  pending_moves_.record_reply(node_id, location, thread_id);
   // The kernel can apply this reply after that of the own thread.
   has_conflicting_lookup_ |= std::ranges::any_of(running_plan_, [&](const Plan::value_type& step) {
     return step.second == node_id && step.first.parent != location.parent;
@@ -271,13 +271,15 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   co_return false;
 }
 
-void DirectoryMover::restore_entries(pid_t thread_id, std::vector<NodeId> node_ids) {
+void DirectoryMover::restore_entries(pid_t thread_id, NodeId source_parent, std::vector<NodeId> node_ids) {
   std::erase_if(node_ids, [&](NodeId node_id) { return !nodes_.find_attributes(node_id); });
-  if (!node_ids.empty()) tasks_.spawn(move_after_reply(thread_id, std::move(node_ids)));
+  if (!node_ids.empty())
+    tasks_.spawn(move_after_reply(replies_.add_reply(thread_id, source_parent), std::move(node_ids)));
 }
 
-Task<> DirectoryMover::move_after_reply(pid_t thread_id, std::vector<NodeId> node_ids) {
-  co_await pending_moves_.wait_for_rename_reply(thread_id);
+Task<> DirectoryMover::move_after_reply(std::shared_ptr<TrackedReply> reply, std::vector<NodeId> node_ids) {
+  // Without a proof the move can be too early. getcwd then fails until the next lookup.
+  co_await replies_.wait_for_proof(std::move(reply), client_.get_router().get_request_timeout());
   for (const NodeId node_id : node_ids) request_move(node_id);
 }
 
@@ -313,7 +315,7 @@ void DirectoryMover::record_rename(NodeId node_id, const NodeLocation& destinati
   }
   if (!nodes_.find_attributes(node_id)) return;
   if (nodes_.get_location(node_id).parent != destination.parent)
-    pending_moves_.record_reply(node_id, destination.parent, thread_id, /*is_rename=*/true);
+    pending_moves_.record_reply(node_id, destination, thread_id);
   nodes_.set_location(node_id, destination);
   NodeState& node = *nodes_.find_state(node_id);
   node.parent_confirmation_time = node.name_confirmation_time = loop_.now();
@@ -424,7 +426,7 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id, NodeId node_id) {
 }
 
 Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, Duration timeout) {
-  co_await pending_moves_.wait_for_runnable_threads(node_id);
+  co_await pending_moves_.yield_to_threads(node_id);
   if (confirm_parent(node_id, parent_id)) co_return true;
   // A rename that holds the mutex has no further use for its temporary nodes.
   if (const NodeState* node = nodes_.find_state(node_id);
@@ -436,8 +438,8 @@ Task<bool> DirectoryMover::follow_directory(NodeId node_id, InodeId parent_id, D
   if (is_moved && was_moving && !confirm_parent(node_id, parent_id))
     is_moved = co_await move_directory(node_id, timeout);
   if (is_moved || nodes_.get_parent_inode_id(node_id) != parent_id) co_return is_moved;
-  // The own thread cannot verify the rename of a thread that /proc does not show.
-  co_await pending_moves_.wait_for_all_threads(node_id, timeout);
+  // The own thread may be unable to search the new path.
+  co_await pending_moves_.wait_for_moves(node_id, timeout);
   co_return confirm_parent(node_id, parent_id);
 }
 
@@ -548,7 +550,14 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   plan_fetch_time_ = fetch_time;
   is_plan_superseded_ = false;
   has_conflicting_lookup_ = false;
-  for (const auto& [location, node_id] : plan) co_await pending_moves_.wait_for_runnable_threads(node_id);
+  for (const auto& [location, node_id] : plan) {
+    co_await pending_moves_.yield_to_threads(node_id);
+    const bool are_applied =
+        co_await pending_moves_.wait_for_moves(node_id, kContentionTimeout, location.parent);
+    if (are_applied) continue;
+    running_plan_.clear();
+    co_return Error{ErrorCode::kStaleHandle, "an earlier reply could undo the move"};
+  }
   std::vector<std::string> names;
   for (const auto& [location, node_id] : plan) names.push_back(location.name);
   has_reached_plan_end_ = false;
@@ -576,7 +585,7 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   for (const auto& [location, node_id] : plan) {
     // A rename on this mount can have followed the lookup.
     if (is_superseded(node_id, location, fetch_time)) continue;
-    pending_moves_.record_own_lookup(node_id, location.parent, fetch_time);
+    pending_moves_.record_own_lookup(node_id, location, fetch_time);
     const bool has_moved = nodes_.get_location(node_id) != location;
     nodes_.set_location(node_id, location);
     if (!has_moved) continue;

@@ -36,9 +36,9 @@ class DirectoryMover {
   static constexpr Duration kCheckPeriod = 15s;
 
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                 NodeTable& nodes);
+                 NodeTable& nodes, ReplyTracker& replies);
 
-  PendingMoves& get_pending_moves() { return pending_moves_; }
+  void forget_node(NodeId node_id) { pending_moves_.forget_node(node_id); }
   RenameArbiter& get_arbiter() { return arbiter_; }
 
   // True if the directory's dentry is known to be in the directory inode `parent_id`.
@@ -81,7 +81,7 @@ class DirectoryMover {
   Task<bool> may_invalidate_entry(NodeId node_id);
   // Call it just before a RENAME reply that drops the nodes' dentries. Those of directories return to the
   // tree.
-  void restore_entries(pid_t thread_id, std::vector<NodeId> node_ids);
+  void restore_entries(pid_t thread_id, NodeId source_parent, std::vector<NodeId> node_ids);
 
   // Returns the node for the lookup of an own thread, or 0.
   NodeId answer_own_lookup(const NodeLocation& location);
@@ -114,7 +114,7 @@ class DirectoryMover {
   Task<> check_location(NodeId node_id);
   // Starts a move that fetches the path at least `delay` from now, or makes the running one repeat.
   void request_move(NodeId node_id, Duration delay = 0s);
-  Task<> move_after_reply(pid_t thread_id, std::vector<NodeId> node_ids);
+  Task<> move_after_reply(std::shared_ptr<TrackedReply> reply, std::vector<NodeId> node_ids);
   Task<> run_move(NodeId node_id, Duration delay = 0s);
   // Unhashes the dentry of a removed directory, so that getcwd fails inside it.
   Task<> invalidate_entry(NodeId node_id);
@@ -140,7 +140,8 @@ class DirectoryMover {
   NodeTable& nodes_;
   DirectoryUseScanner scanner_;
   BindMountHandles bind_mounts_{client_, kernel_, nodes_};
-  PendingMoves pending_moves_;
+  ReplyTracker& replies_;
+  PendingMoves pending_moves_{replies_};
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
   Plan running_plan_;
   MonotonicTime plan_fetch_time_;

@@ -1,24 +1,25 @@
 #include "mount/dentries/link_count_guard.h"
 
 #include "mount/procfs/system_call.h"
-#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
 
-// A thread that stays runnable for this long after a reply is taken to have applied it.
-constexpr Duration kResumeTimeout = 2s;
+// Discarded replies also withhold sizes and permissions. After this long, a pending decrement can instead
+// make link fail until the next refresh.
+constexpr Duration kMaxDiscardDuration = 2s;
 constexpr Duration kSystemCallTimeout = 1s;
 // The refresh needs the root's lock. The caller of any LOOKUP can hold it, or block a call that does.
 constexpr Duration kLookupRefreshTimeout = 50ms;
 
 }  // namespace
 
-Task<Status> LinkCountGuard::run_removal(NodeId node_id, pid_t thread_id, Task<Status> removal) {
+Task<Status> LinkCountGuard::run_removal(NodeId node_id, NodeId parent, pid_t thread_id,
+                                         Task<Status> removal) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr || node->found_link_count < 2) co_return co_await removal;
   node->may_have_zero_link_count = true;
-  Removal entry{.thread_id = thread_id, .former_link_count = node->found_link_count};
+  Removal entry{.reply = replies_.add_reply(thread_id, parent), .former_link_count = node->found_link_count};
   removals_[node_id] = entry;
   const Status status = co_await removal;
   entry.reply_time = loop_.now();
@@ -28,17 +29,16 @@ Task<Status> LinkCountGuard::run_removal(NodeId node_id, pid_t thread_id, Task<S
 
 const LinkCountGuard::Removal* LinkCountGuard::find_pending_removal(NodeId node_id) {
   const Removal* removal = removals_.find(node_id);
-  if (removal == nullptr || !removal->reply_time) return removal;
-  if (loop_.now() - *removal->reply_time < kResumeTimeout &&
-      (!is_visible_in_proc(removal->thread_id) || is_runnable(removal->thread_id)))
-    return removal;
+  if (removal == nullptr || !removal->reply_time || !replies_.poll_reply(removal->reply)) return removal;
   removals_.erase(node_id);
   return nullptr;
 }
 
 std::uint32_t LinkCountGuard::get_applicable_count(NodeId node_id, std::uint32_t link_count) {
   const Removal* removal = find_pending_removal(node_id);
-  return removal == nullptr ? link_count : std::max(link_count, removal->former_link_count);
+  if (removal == nullptr || loop_.now() - removal->reply_time.value_or(loop_.now()) >= kMaxDiscardDuration)
+    return link_count;
+  return std::max(link_count, removal->former_link_count);
 }
 
 Task<> LinkCountGuard::prepare_lookup(NodeId node_id, pid_t thread_id, std::uint32_t link_count) {
@@ -46,9 +46,6 @@ Task<> LinkCountGuard::prepare_lookup(NodeId node_id, pid_t thread_id, std::uint
   if (node == nullptr) co_return;
   node->found_link_count = link_count;
   if (!node->may_have_zero_link_count) co_return;
-  if (const Removal* removal = removals_.find(node_id);
-      removal != nullptr && thread_id != 0 && removal->thread_id == thread_id)
-    removals_.erase(node_id);
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kSystemCallTimeout);
   if (!call || call->is_io_uring_worker) {
     co_await refresh_count(node_id, kLookupRefreshTimeout);

@@ -12,11 +12,11 @@ namespace shoal {
 
 class LinkCountGuard {
  public:
-  LinkCountGuard(EventLoop& loop, NodeTable& nodes, PermissionInstaller& installer)
-      : loop_(loop), nodes_(nodes), installer_(installer) {}
+  LinkCountGuard(EventLoop& loop, NodeTable& nodes, PermissionInstaller& installer, ReplyTracker& replies)
+      : loop_(loop), nodes_(nodes), installer_(installer), replies_(replies) {}
 
-  // Runs `removal`, which removes or replaces a name of the node. `node_id` can be 0.
-  Task<Status> run_removal(NodeId node_id, pid_t thread_id, Task<Status> removal);
+  // Runs `removal`, which removes or replaces a name of the node in `parent`. `node_id` can be 0.
+  Task<Status> run_removal(NodeId node_id, NodeId parent, pid_t thread_id, Task<Status> removal);
   // Returns the count that the kernel may apply, which exceeds `link_count` while a decrement is pending.
   std::uint32_t get_applicable_count(NodeId node_id, std::uint32_t link_count);
   // Call it when a LOOKUP arrives.
@@ -30,7 +30,7 @@ class LinkCountGuard {
 
  private:
   struct Removal {
-    pid_t thread_id = 0;
+    std::shared_ptr<TrackedReply> reply;
     std::uint32_t former_link_count = 0;
     std::optional<MonotonicTime> reply_time;
   };
@@ -42,6 +42,7 @@ class LinkCountGuard {
   EventLoop& loop_;
   NodeTable& nodes_;
   PermissionInstaller& installer_;
+  ReplyTracker& replies_;
   GenerationCache<NodeId, Removal> removals_{1024};  // The inode's lock allows one at a time.
   GenerationCache<pid_t, NodeId> link_sources_{1024};
 };

@@ -14,14 +14,13 @@ std::size_t LookupHistory::hash_lookup(CallingThread thread, const NodeLocation&
   return absl::HashOf(thread.get_key(), location);
 }
 
-void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id,
-                                  MonotonicTime now) {
+void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id) {
   const std::size_t hash = hash_lookup(thread, location);
   const FoundNode* previous = found_nodes_.find(hash);
   const bool is_ambiguous = thread.thread_id == 0 && previous != nullptr && previous->node_id != node_id;
   FoundNode& found = found_nodes_[hash];
   found.node_id = node_id;
-  if (is_ambiguous) found.ambiguous_until = now + kAmbiguityPeriod;
+  found.is_ambiguous |= is_ambiguous;
   const NodeId source = find_rename_source(thread, location);
   threads_[thread.get_key()] = {.location_hash = hash,
                                 .node_id = node_id,
@@ -45,12 +44,11 @@ NodeId LookupHistory::find_last_node(CallingThread thread, const NodeLocation& l
   return found != nullptr ? found->node_id : 0;
 }
 
-std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location,
-                                                     MonotonicTime now) {
+std::optional<NodeId> LookupHistory::take_found_node(CallingThread thread, const NodeLocation& location) {
   const std::size_t hash = hash_lookup(thread, location);
   const FoundNode* found = found_nodes_.find(hash);
-  if (found == nullptr || now < found->ambiguous_until) return std::nullopt;
-  const NodeId node_id = found->node_id;
+  if (found == nullptr) return std::nullopt;
+  const std::optional<NodeId> node_id = found->is_ambiguous ? std::nullopt : std::optional(found->node_id);
   found_nodes_.erase(hash);
   return node_id;
 }

@@ -8,7 +8,6 @@
 #include <optional>
 
 #include "base/common/generation_cache.h"
-#include "base/common/units.h"
 #include "mount/dentries/node_table.h"
 
 namespace shoal {
@@ -25,11 +24,9 @@ struct CallingThread {
 class LookupHistory {
  public:
   static constexpr std::size_t kCapacity = 16384;
-  // For this long after a shared history's result has changed, it is not known which one a caller received.
-  static constexpr Duration kAmbiguityPeriod = 1s;
 
   // `node_id` is 0 for a missing name.
-  void record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id, MonotonicTime now);
+  void record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id);
   // Call it for every request other than LOOKUP.
   void record_other_request(CallingThread thread);
   // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
@@ -39,8 +36,7 @@ class LookupHistory {
   NodeId find_last_node(CallingThread thread, const NodeLocation& location);
   // Removes and returns the node that the thread last found at `location`, which is the one that the kernel
   // has locked and checked for a removal or rename.
-  std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location,
-                                        MonotonicTime now);
+  std::optional<NodeId> take_found_node(CallingThread thread, const NodeLocation& location);
   // A GETATTR follows most lookups, but a rename looks up two names in a row. If the thread's lookup of
   // `location` is such a second one, returns the node of the first. Otherwise returns 0.
   NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
@@ -79,7 +75,7 @@ class LookupHistory {
 
   struct FoundNode {
     NodeId node_id = 0;
-    MonotonicTime ambiguous_until;
+    bool is_ambiguous = false;  // Threads with a shared history have received different nodes.
   };
 
   struct ThreadState {

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <utility>
@@ -57,6 +58,8 @@ struct AnonymousLookup {
   std::uint64_t sequence_number = 0;
 };
 
+struct TrackedReply;
+
 struct NodeState {
   InodeId inode_id = 0;
   std::uint64_t lookup_count = 0;
@@ -78,6 +81,10 @@ struct NodeState {
   std::vector<AnonymousLookup> anonymous_lookups;  // Those that returned this node.
   // Of a directory. No AnonymousLookup up to this one belongs to a rename that still holds its lock.
   std::uint64_t lock_sequence_number = 0;
+  // The latest reply to a SETATTR or LINK, and its permissions. See PermissionInstaller.
+  std::shared_ptr<TrackedReply> unconditional_reply;
+  PermissionBits unconditional_permissions;
+  std::vector<std::uint32_t> former_uids;  // The owners that other clients have replaced.
 };
 
 class NodeTable {

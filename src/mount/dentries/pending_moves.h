@@ -3,46 +3,33 @@
 // be arbitrarily late. Until then ".." leads to the old parent.
 #pragma once
 
-#include "base/runtime/task.h"
-#include "mount/dentries/entry_replies.h"
-#include "mount/dentries/node_table.h"
+#include "mount/dentries/reply_tracker.h"
 
 namespace shoal {
 
 class PendingMoves {
  public:
-  explicit PendingMoves(EventLoop& loop) : loop_(loop), replies_(loop) {}
+  explicit PendingMoves(ReplyTracker& replies) : replies_(replies) {}
 
-  // Call it just before the reply to `thread_id` that moves `node_id` into `parent`.
-  void record_reply(NodeId node_id, NodeId parent, pid_t thread_id, bool is_rename = false);
-  // A synchronous request shows that its thread has applied its earlier replies.
-  void record_request(pid_t thread_id) { replies_.confirm_reply(thread_id); }
-  // For an own thread's lookup that began after `start_time` and has found the dentry in `parent`.
-  void record_own_lookup(NodeId node_id, NodeId parent, MonotonicTime start_time);
+  // Call it before the reply to `thread_id` that moves `node_id` to `destination`.
+  void record_reply(NodeId node_id, const NodeLocation& destination, pid_t thread_id);
+  // For an own thread's lookup that began after `start_time` and has found the dentry at `location`.
+  void record_own_lookup(NodeId node_id, const NodeLocation& location, MonotonicTime start_time);
+  void forget_node(NodeId node_id) { replies_by_node_.erase(node_id); }
 
-  // Reads /proc if the node has a recorded reply.
+  // Polls the node's recorded replies.
   bool has_pending_move(NodeId node_id);
-  // Waits for the earlier replies whose threads /proc shows as runnable, so it cannot deadlock.
-  Task<> wait_for_runnable_threads(NodeId node_id);
-  // Waits at most `timeout` until has_pending_move is false.
-  Task<> wait_for_all_threads(NodeId node_id, Duration timeout);
-  // Start it just before the reply to the thread's RENAME. Ends when the thread has applied that reply.
-  Task<> wait_for_rename_reply(pid_t thread_id);
+  // See ReplyTracker::yield_to_thread.
+  Task<> yield_to_threads(NodeId node_id);
+  // Waits for the earlier replies, except those that move the node into `ignored_parent`. Returns false if
+  // one has no proof within `timeout`.
+  Task<bool> wait_for_moves(NodeId node_id, Duration timeout, NodeId ignored_parent = 0);
 
  private:
-  struct Reply {
-    NodeId parent = 0;
-    std::shared_ptr<EntryReply> state;
-  };
+  using Replies = std::vector<std::shared_ptr<TrackedReply>>;
 
-  // Returns true if the kernel has applied `reply`.
-  bool poll_reply(const Reply& reply);
-  void remove_applied_replies();
-
-  EventLoop& loop_;
-  EntryReplies replies_;
-  absl::flat_hash_map<NodeId, std::vector<Reply>> replies_by_node_;
-  MonotonicTime next_removal_time_;
+  ReplyTracker& replies_;
+  absl::flat_hash_map<NodeId, Replies> replies_by_node_;
 };
 
 }  // namespace shoal

@@ -10,16 +10,11 @@
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/id_map.h"
 #include "mount/procfs/native_call.h"
-#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
 
-// A thread that stays runnable for this long after a reply is taken to have applied it.
-constexpr Duration kResumeTimeout = 50ms;
-// A thread takes at most this long from the kernel's check of the owner, or its read of the attribute
-// version, to its request.
-constexpr Duration kCheckLifetime = 2s;
+constexpr Duration kMinWriteDelay = 50ms;
 constexpr Duration kRefreshRetryInterval = 2s;
 constexpr int kMaxDiscardCount = 10000;
 
@@ -27,6 +22,11 @@ bool is_reported_as(PermissionBits sent, PermissionBits reported) {
   if (reported.uid == kOverflowId && !is_mapped_uid(sent.uid)) sent.uid = kOverflowId;
   if (reported.gid == kOverflowId && !is_mapped_gid(sent.gid)) sent.gid = kOverflowId;
   return sent == reported;
+}
+
+bool may_restore_old_permissions(const NodeState& node) {
+  return node.unconditional_reply && !node.unconditional_reply->is_applied &&
+         node.unconditional_permissions != node.sent_permissions;
 }
 
 // Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
@@ -49,8 +49,9 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
     node->has_installed_permissions = false;
     invalidations_.erase(node_id);
   }
-  if (previous.mode != 0 && previous.uid != attributes.uid)
-    former_owners_[node_id] = {previous.uid, loop_.now()};
+  if (previous.mode != 0 && previous.uid != attributes.uid &&
+      std::ranges::count(node->former_uids, previous.uid) == 0)
+    node->former_uids.push_back(previous.uid);
   nodes_.update_attributes(node_id, attributes);
   return node->has_installed_permissions;
 }
@@ -70,16 +71,17 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
   node->access_time = attributes.access_time;
   node->sent_permissions = PermissionBits::extract(attributes);
   nodes_.update_attributes(node_id, attributes);
-  applied_replies_[node_id] = {thread_id, loop_.now() + kResumeTimeout};
+  // This caller holds the inode's lock, so the previous such reply has been applied.
+  node->unconditional_reply = replies_.add_reply(thread_id, node_id);
+  node->unconditional_permissions = node->sent_permissions;
 }
 
 std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, CallingThread thread) {
-  const FormerOwner* former = former_owners_.find(node_id);
-  const bool is_former_owner =
-      former != nullptr && former->uid == thread.uid && loop_.now() - former->replaced_at < kCheckLifetime;
   const NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return std::nullopt;
   const PermissionBits& sent = node->sent_permissions;
+  const bool is_former_owner =
+      thread.uid != sent.uid && std::ranges::count(node->former_uids, thread.uid) != 0;
   if ((is_former_owner || !node->has_installed_permissions) &&
       !has_capabilities_over(thread.thread_id, sent.uid, sent.gid))
     return std::nullopt;
@@ -109,16 +111,16 @@ Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration t
   co_return installation->released_count >= waiter_number;
 }
 
-Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time,
-                                              Duration timeout) {
+Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, Duration timeout) {
   const bool is_installed = co_await wait_for_installation(node_id, timeout);
   if (is_installed) co_return true;
-  if (Invalidation* invalidation = invalidations_.find(node_id);
-      invalidation != nullptr && (invalidation->answered_thread_ids.contains(thread_id) ||
-                                  arrival_time >= invalidation->sent_at + kCheckLifetime)) {
-    if (!std::exchange(invalidation->has_allowed_check, true))
-      first_check_replies_[node_id] = {thread_id, loop_.now() + kCheckLifetime};
-    co_return true;
+  if (Invalidation* invalidation = invalidations_.find(node_id)) {
+    std::shared_ptr<TrackedReply>& first_reply = invalidation->first_check_reply;
+    if (first_reply && ReplyTracker::poll_thread(*first_reply)) co_return true;
+    if (invalidation->answered_thread_ids.contains(thread_id)) {
+      if (!first_reply) first_check_replies_[node_id] = first_reply = replies_.add_reply(thread_id);
+      co_return true;
+    }
   }
   record_caller(node_id, thread_id);
   co_return co_await is_calling_fstat(thread_id);
@@ -126,7 +128,8 @@ Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, M
 
 void PermissionInstaller::record_caller(NodeId node_id, pid_t thread_id) {
   Invalidation* invalidation = invalidations_.find(node_id);
-  if (invalidation != nullptr && thread_id != 0 && loop_.now() < invalidation->sent_at + kCheckLifetime)
+  if (invalidation == nullptr || thread_id == 0) return;
+  if (!invalidation->first_check_reply || !invalidation->first_check_reply->is_applied)
     invalidation->answered_thread_ids.insert(thread_id);
 }
 
@@ -144,15 +147,13 @@ Task<bool> PermissionInstaller::is_calling_fstat(pid_t thread_id) {
 
 Task<> PermissionInstaller::delay_write(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
-  co_await installation->advanced.wait_for(loop_.now() - installation->start_time + kResumeTimeout);
+  co_await installation->advanced.wait_for(loop_.now() - installation->start_time + kMinWriteDelay);
 }
 
-Task<> PermissionInstaller::wait_for_applied_reply(const AppliedReply* found) {
-  if (found == nullptr) co_return;
-  const AppliedReply reply = *found;
-  while (loop_.now() < reply.deadline &&
-         (!is_visible_in_proc(reply.thread_id) || is_runnable(reply.thread_id)))
-    co_await sleep_for(loop_, 200us);
+Task<bool> PermissionInstaller::wait_for_unconditional_reply(NodeId node_id) {
+  const NodeState* node = nodes_.find_state(node_id);
+  if (node == nullptr || !may_restore_old_permissions(*node)) co_return true;
+  co_return co_await replies_.wait_for_proof(node->unconditional_reply, kTimeout);
 }
 
 Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
@@ -177,9 +178,11 @@ Task<int> PermissionInstaller::refresh_permissions(NodeId node_id) {
 Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
   if (invalidations_.find(node_id) == nullptr) {
     // The kernel must not discard the reply on which the earlier checks depend.
-    co_await wait_for_applied_reply(first_check_replies_.find(node_id));
+    if (const std::shared_ptr<TrackedReply>* reply = first_check_replies_.find(node_id)) {
+      const bool is_applied = co_await replies_.wait_for_proof(*reply, kTimeout);
+      if (!is_applied) co_return;
+    }
     kernel_.invalidate_attributes(node_id);
-    invalidations_[node_id].sent_at = loop_.now();
   }
   invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
 }
@@ -188,8 +191,8 @@ Task<> PermissionInstaller::install_permissions(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
   int discard_count = 0;
   while (needs_installation(node_id) || installation->released_count < installation->waiter_count) {
-    // Such a reply would overwrite the installed permissions.
-    co_await wait_for_applied_reply(applied_replies_.find(node_id));
+    const bool may_install = co_await wait_for_unconditional_reply(node_id);
+    if (!may_install) break;
     const std::uint64_t waiter_count = installation->waiter_count;
     if (const NodeState* node = nodes_.find_state(node_id))
       installation->refreshed_permissions = node->sent_permissions;
@@ -199,8 +202,10 @@ Task<> PermissionInstaller::install_permissions(NodeId node_id) {
       if (nodes_.find_attributes(node_id)) co_await invalidate_directory(node_id);
       break;
     }
-    if (NodeState* node = nodes_.find_state(node_id))
+    if (NodeState* node = nodes_.find_state(node_id)) {
+      if (may_restore_old_permissions(*node)) continue;
       node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
+    }
     discard_count = 0;
     installation->released_count = waiter_count;
     installation->advanced.notify_all();

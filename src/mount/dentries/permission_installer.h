@@ -20,6 +20,7 @@
 #include "base/runtime/async.h"
 #include "mount/dentries/lookup_history.h"
 #include "mount/dentries/node_table.h"
+#include "mount/dentries/reply_tracker.h"
 #include "mount/kernel/kernel_caller.h"
 #include "mount/kernel/own_request_clock.h"
 
@@ -29,8 +30,9 @@ class PermissionInstaller {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  PermissionInstaller(EventLoop& loop, KernelCaller& kernel, OwnRequestClock& clock, NodeTable& nodes)
-      : loop_(loop), kernel_(kernel), clock_(clock), nodes_(nodes) {}
+  PermissionInstaller(EventLoop& loop, KernelCaller& kernel, OwnRequestClock& clock, NodeTable& nodes,
+                      ReplyTracker& replies)
+      : loop_(loop), kernel_(kernel), clock_(clock), nodes_(nodes), replies_(replies) {}
 
   // Call it for the attributes of each reply but those below. Returns true if the kernel has their
   // permissions.
@@ -39,16 +41,16 @@ class PermissionInstaller {
   void record_refresh(NodeId node_id, const Attributes& attributes);
   // For the replies to SETATTR and LINK, which the kernel applies unconditionally.
   void record_applied_permissions(NodeId node_id, const Attributes& attributes, pid_t thread_id);
-  // Returns the owner that the kernel's inode has, if that is known. A caller who has just lost the
-  // ownership may have been checked before the installation.
+  // Returns the owner that the kernel's inode has, if that is known. A former owner may have been checked
+  // before the installation.
   std::optional<std::uint32_t> find_checked_uid(NodeId node_id, CallingThread thread);
 
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
   Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
-  // For a GETATTR that arrived at `arrival_time`, if record_permissions has returned false. Returns false if
+  // For a GETATTR, if record_permissions has returned false. Returns false if
   // a permission check could use older permissions after the reply.
-  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, MonotonicTime arrival_time, Duration timeout);
+  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, Duration timeout);
   // Call it before a reply to the thread. Its next request is then known to follow the node's invalidation.
   void record_caller(NodeId node_id, pid_t thread_id);
   // The end of each write makes the kernel discard the installing reply. But that reply can also wait for the
@@ -58,17 +60,11 @@ class PermissionInstaller {
   [[nodiscard]] bool is_installing(NodeId node_id) const { return installations_.contains(node_id); }
 
  private:
-  struct AppliedReply {
-    pid_t thread_id = 0;
-    MonotonicTime deadline;  // Of the wait for that thread.
-  };
-
   // The notification for a directory's current permissions.
   struct Invalidation {
-    MonotonicTime sent_at;
     MonotonicTime next_refresh_time;
     absl::flat_hash_set<pid_t> answered_thread_ids;
-    bool has_allowed_check = false;
+    std::shared_ptr<TrackedReply> first_check_reply;  // The kernel has the permissions once it is applied.
   };
 
   struct Installation {
@@ -83,17 +79,12 @@ class PermissionInstaller {
     bool has_refreshed = false;  // The running refresh has sent a GETATTR for this node.
   };
 
-  struct FormerOwner {
-    uid_t uid = 0;
-    MonotonicTime replaced_at;
-  };
-
   // Returns 0 if the kernel has applied a new reply, EAGAIN if it has discarded it, and else an errno.
   Task<int> refresh_permissions(NodeId node_id);
   Task<> install_permissions(NodeId node_id);
   Task<> invalidate_directory(NodeId node_id);
-  // `found` can be null.
-  Task<> wait_for_applied_reply(const AppliedReply* found);
+  // Returns false if the reply to a SETATTR or LINK could still overwrite the installed permissions.
+  Task<bool> wait_for_unconditional_reply(NodeId node_id);
   Task<bool> is_calling_fstat(pid_t thread_id);
   [[nodiscard]] bool needs_installation(NodeId node_id);
 
@@ -101,10 +92,10 @@ class PermissionInstaller {
   KernelCaller& kernel_;
   OwnRequestClock& clock_;
   NodeTable& nodes_;
-  GenerationCache<NodeId, AppliedReply> applied_replies_{1024};
+  ReplyTracker& replies_;
   GenerationCache<NodeId, Invalidation> invalidations_{1024};
-  GenerationCache<NodeId, AppliedReply> first_check_replies_{1024};  // After the last invalidation.
-  GenerationCache<NodeId, FormerOwner> former_owners_{1024};
+  // These outlast their Invalidation.
+  GenerationCache<NodeId, std::shared_ptr<TrackedReply>> first_check_replies_{1024};
   absl::flat_hash_map<NodeId, std::shared_ptr<Installation>> installations_;
   TaskScope tasks_;
 };

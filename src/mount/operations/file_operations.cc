@@ -40,7 +40,7 @@ Task<Status> FileSystem::validate_cache(Request& request, NodeId node_id, std::u
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   request.enable_abandonment();
   SHOAL_CO_TRY(co_await check_locks(*handle->inode));
-  co_return co_await get_attributes(request, node_id);
+  co_return co_await get_attributes(request, node_id, /*has_handle=*/true);
 }
 
 void FileSystem::record_cached_pages(OpenInode& inode) {

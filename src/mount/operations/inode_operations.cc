@@ -3,7 +3,7 @@
 
 #include "client/file_status.h"
 #include "mount/file_system.h"
-#include "mount/procfs/system_call.h"
+#include "mount/procfs/native_call.h"
 
 namespace shoal {
 namespace {
@@ -62,9 +62,7 @@ Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
 
 // Sent for stat and before a permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
-Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
-  const MonotonicTime arrival_time = loop_.now();
-  mover_.get_pending_moves().record_request(request.get_thread_id());
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool has_handle) {
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -94,8 +92,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id) {
   SHOAL_CO_TRY(attributes);
   if (is_own) {
     permissions_.record_refresh(node_id, *attributes);
-  } else if (!permissions_.record_permissions(node_id, *attributes)) {
-    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread_id(), arrival_time,
+  } else if (!permissions_.record_permissions(node_id, *attributes) && !has_handle) {
+    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread_id(),
                                                                get_installation_timeout(request, node_id));
     if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
@@ -136,9 +134,11 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
                                         std::optional<std::uint64_t> handle_id) {
   if (is_empty(changes)) {
     // The kernel also sends an empty SETATTR before a write that clears setuid or setgid.
-    const std::optional<SystemCall> call =
-        co_await find_system_call(loop_, request.get_thread_id(), client_.get_router().get_request_timeout());
-    changes.is_chown = call && call->is_chown();
+    const std::optional<SystemCall> call = co_await find_native_call(
+        loop_, kernel_, request.get_thread_id(), client_.get_router().get_request_timeout());
+    // For the owner, both clear the same bits.
+    const Attributes inode{.uid = nodes_.find_state(node_id)->sent_permissions.uid};
+    changes.is_chown = call ? call->is_chown() : request.get_caller().is_owner_or_root(inode);
   }
   // The kernel applies the size in the reply to an empty SETATTR too.
   if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))

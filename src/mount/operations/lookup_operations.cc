@@ -59,7 +59,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (!resolved) {
     // Only a rename's destination may be missing.
     if (source_id == 0 && thread.thread_id != 0) mover_.get_arbiter().finish_rename(thread.thread_id);
-    lookup_history_.record_lookup(thread, location, 0, loop_.now());
+    lookup_history_.record_lookup(thread, location, 0);
     co_return resolved.error();
   }
 
@@ -92,7 +92,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
     nodes_.record_invisible_caller(S_ISDIR(attributes.mode) ? node_id : location.parent);
   files_.update_permissions(attributes);
   create_conflicts_.record_found_name(thread.thread_id, location);
-  lookup_history_.record_lookup(thread, location, node_id, loop_.now());
+  lookup_history_.record_lookup(thread, location, node_id);
   // A reply that changes the size makes its caller remove pages, possibly after another thread's open.
   if (files_.record_closed_size(attributes)) kernel_.invalidate_attributes(node_id);
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
@@ -109,7 +109,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
 Task<Status> FileSystem::look_up_for_own_thread(Request& request, NodeLocation location) {
   if (AnonymousLookups::is_probe_name(location.name)) {
     anonymous_lookups_.record_lock(location.parent);
-    co_return ErrorCode::kNotFound;
+    co_return ErrorCode::kNameTooLong;
   }
   NodeId node_id = mover_.answer_own_lookup(location);
   std::optional<Attributes> attributes = nodes_.find_attributes(node_id);

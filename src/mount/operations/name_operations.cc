@@ -52,16 +52,14 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
 }
 
 Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
-  const std::optional<NodeId> node_id =
-      lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
+  const std::optional<NodeId> node_id = lookup_history_.take_found_node(request.get_thread(), location);
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
-  co_return co_await link_counts_.run_removal(node_id.value_or(0), request.get_thread_id(),
+  co_return co_await link_counts_.run_removal(node_id.value_or(0), location.parent, request.get_thread_id(),
                                               posix::remove_file(client_, request.get_caller(), name));
 }
 
 Task<Status> FileSystem::remove_directory(Request& request, NodeLocation location) {
-  const std::optional<NodeId> node_id =
-      lookup_history_.take_found_node(request.get_thread(), location, loop_.now());
+  const std::optional<NodeId> node_id = lookup_history_.take_found_node(request.get_thread(), location);
   const NodeId removed_id = node_id.value_or(nodes_.find_directory(location).value_or(0));
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
   SHOAL_CO_TRY(co_await posix::remove_directory(client_, request.get_caller(), name));
@@ -70,7 +68,8 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
 }
 
 // After ENOENT the kernel drops both dentries from the tree, although their directories may still exist.
-Task<Status> FileSystem::fail_rename(pid_t thread_id, Error error, std::array<NodeId, 2> node_ids) {
+Task<Status> FileSystem::fail_rename(pid_t thread_id, NodeId source_parent, Error error,
+                                     std::array<NodeId, 2> node_ids) {
   if (error.code != ErrorCode::kNotFound) co_return error;
   for (const NodeId node_id : node_ids) {
     if (!nodes_.find_attributes(node_id)) continue;
@@ -79,7 +78,7 @@ Task<Status> FileSystem::fail_rename(pid_t thread_id, Error error, std::array<No
     if (!may_invalidate) co_return ErrorCode::kStaleHandle;
     if (nodes_.find_directory(location) == node_id) nodes_.drop_entry(location);
   }
-  mover_.restore_entries(thread_id, {node_ids.begin(), node_ids.end()});
+  mover_.restore_entries(thread_id, source_parent, {node_ids.begin(), node_ids.end()});
   co_return error;
 }
 
@@ -89,15 +88,14 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   lookup_history_.finish_rename(thread);
   if (lookup_history_.must_restart_call(thread, /*is_rename=*/true)) co_return ErrorCode::kStaleHandle;
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return ErrorCode::kInvalidArgument;
-  const std::optional<NodeId> source_id = lookup_history_.take_found_node(thread, source, loop_.now());
-  const std::optional<NodeId> destination_id =
-      lookup_history_.take_found_node(thread, destination, loop_.now());
+  const std::optional<NodeId> source_id = lookup_history_.take_found_node(thread, source);
+  const std::optional<NodeId> destination_id = lookup_history_.take_found_node(thread, destination);
   const NodeId moved_id = source_id.value_or(nodes_.find_directory(source).value_or(0));
   const NodeId replaced_id = destination_id.value_or(nodes_.find_directory(destination).value_or(0));
   SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
   const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
   const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);
-  if (!new_name) co_return co_await fail_rename(thread.thread_id, new_name.error(), node_ids);
+  if (!new_name) co_return co_await fail_rename(thread.thread_id, source.parent, new_name.error(), node_ids);
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
     const bool may_proceed =
@@ -105,11 +103,11 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
     if (!may_proceed) co_return ErrorCode::kStaleHandle;
   }
   const Status status = co_await link_counts_.run_removal(
-      replaced_id, thread.thread_id,
+      replaced_id, destination.parent, thread.thread_id,
       posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
   mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
-  if (!status) co_return co_await fail_rename(thread.thread_id, status.error(), node_ids);
+  if (!status) co_return co_await fail_rename(thread.thread_id, source.parent, status.error(), node_ids);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};

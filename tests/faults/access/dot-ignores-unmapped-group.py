@@ -6,7 +6,8 @@ import os
 
 from harness import IS_CONTROL, SHOAL, TEST_DIRECTORY, LocalCluster, require, run_command, run_test
 
-PATHS = ["directory/.", "directory/.."]
+# Only the first needs no search permission.
+PATHS = ["directory", "directory/.", "directory/./", "directory/..", "directory/../directory", "link/directory"]
 
 
 def check_search_permission():
@@ -15,6 +16,7 @@ def check_search_permission():
     os.mkdir(inner)
     for root in (cluster.mount_volume("mount"), TEST_DIRECTORY):
         os.mkdir(root + "/directory")
+        os.symlink("directory/..", root + "/link")
         os.chown(root + "/directory", 1000, 2000)
         os.chmod(root + "/directory", 0o705)
     script = f"""{SHOAL} mount --config {cluster.client_config} --log-file {inner}.log {inner} || exit 99
@@ -25,7 +27,7 @@ def check_search_permission():
 
     require(list_permitted_paths([]) == PATHS, "stat failed for a caller without supplementary groups")
     paths = list_permitted_paths([2000])
-    return paths and f"stat succeeded for a member of the group: {', '.join(paths)}"
+    return paths != PATHS[:1] and f"for a member of the group, stat succeeded on {paths}"
 
 
 run_test(check_search_permission)

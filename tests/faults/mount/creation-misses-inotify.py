@@ -10,8 +10,20 @@ import select
 from harness import IS_CONTROL, Cluster, run_test
 
 libc = ctypes.CDLL(None)
-IN_CREATE = 0x100
-CREATIONS = {"mkdir": os.mkdir, "mkfifo": os.mkfifo, "open": lambda path: os.open(path, os.O_CREAT)}
+IN_MOVED_TO, IN_CREATE = 0x80, 0x100
+
+
+def rename_into_directory(path):
+    os.mknod(source := os.path.dirname(path) + ".source")
+    os.rename(source, path)
+
+
+CREATIONS = {
+    "mkdir": os.mkdir,
+    "mkfifo": os.mkfifo,
+    "open": lambda path: os.open(path, os.O_CREAT),
+    "rename": rename_into_directory,
+}
 
 
 def list_violations():
@@ -21,7 +33,7 @@ def list_violations():
     descriptors = {name: libc.inotify_init() for name in CREATIONS}
     for name, descriptor in descriptors.items():
         os.makedirs(f"{local}/old/{name}")
-        assert libc.inotify_add_watch(descriptor, f"{local}/old/{name}".encode(), IN_CREATE) > 0
+        assert libc.inotify_add_watch(descriptor, f"{local}/old/{name}".encode(), IN_CREATE | IN_MOVED_TO) > 0
     cluster[cluster.get_leader()].stop()
     violations = []
     for name, create in CREATIONS.items():
@@ -30,7 +42,7 @@ def list_violations():
             os.stat(f"{local}/{name}")
         create(f"{local}/{name}/new")
         if not select.select([descriptors[name]], [], [], 3)[0]:
-            violations.append(f"{name} gave no IN_CREATE")
+            violations.append(f"{name} gave no event")
     return violations
 
 

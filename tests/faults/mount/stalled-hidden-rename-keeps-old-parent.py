@@ -11,7 +11,7 @@ import time
 from harness import IS_CONTROL, LocalCluster, require_timing, require_within, run_test
 from harness.stalled_call import StalledCall
 
-STALL_SECONDS = 6  # The mount assumes after 5 s that a hidden thread has applied its reply.
+STALL_SECONDS = 6  # Longer than DirectoryMover::kMoveTimeout.
 
 
 def check_parent():

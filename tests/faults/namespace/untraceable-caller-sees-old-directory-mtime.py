@@ -1,10 +1,13 @@
 """A caller outside its mount's PID namespace reads the mtime of a wide directory after each create by another client.
-With --control the mount runs in the caller's namespace.
+With --control the mount runs in the caller's namespace. With --overlay it does too, but the caller uses overlayfs.
 """
-# Properties: seconds=10 timeout=170
+# Properties: seconds=10 timeout=170 variant=overlay
 import os
+import sys
 
-from harness import IS_CONTROL, LocalCluster, require_within, run_test
+from harness import IS_CONTROL, TEST_DIRECTORY, LocalCluster, require_within, run_command, run_test
+
+USES_OVERLAY = "--overlay" in sys.argv
 
 
 def list_violations():
@@ -13,7 +16,12 @@ def list_violations():
     writer.mkdir("/wide", 0o755)
     for index in range(2100):
         writer.publish_file(f"/wide/file{index}")
-    path = cluster.mount_volume(prefix=[] if IS_CONTROL else ["unshare", "-p", "-f"]) + "/wide"
+    root = cluster.mount_volume(prefix=[] if IS_CONTROL or USES_OVERLAY else ["unshare", "-p", "-f"])
+    if USES_OVERLAY:
+        os.mkdir(overlay := TEST_DIRECTORY + "/overlay")
+        run_command("mount", "-t", "overlay", "-o", f"lowerdir={root}:{overlay}", "overlay", overlay)
+        root = overlay
+    path = root + "/wide"
     require_within(lambda: os.stat(path).st_nlink == 1, 60, "the directory is wide")
     for index in range(200):
         writer.mkdir(f"/wide/new{index}", 0o755)

@@ -71,20 +71,20 @@ TEST(LookupHistory, IsTakenOnceAndDroppedAfterTwoGenerations) {
   LookupHistory history;
   const auto last_thread_id = static_cast<pid_t>(2 * LookupHistory::kCapacity + 1);
   for (pid_t thread_id = 1; thread_id <= last_thread_id; ++thread_id)
-    history.record_lookup({thread_id}, kFirstName, 5, {});
-  EXPECT_EQ(history.take_found_node({1}, kFirstName, {}), std::nullopt);
-  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName, {}), 5);
-  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName, {}), std::nullopt);
+    history.record_lookup({thread_id}, kFirstName, 5);
+  EXPECT_EQ(history.take_found_node({1}, kFirstName), std::nullopt);
+  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName), 5);
+  EXPECT_EQ(history.take_found_node({last_thread_id - 1}, kFirstName), std::nullopt);
 }
 
 TEST(LookupHistory, OnlyConsecutiveLookupsOfTwoNamesAreARename) {
   LookupHistory history;
   const CallingThread thread{1};
-  history.record_lookup(thread, kFirstName, 5, {});
+  history.record_lookup(thread, kFirstName, 5);
   EXPECT_EQ(history.find_rename_source(thread, kFirstName), 0);
   EXPECT_EQ(history.find_rename_source({2}, kSecondName), 0);
   EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
-  history.record_lookup(thread, kSecondName, 5 | kAliasBit, {});
+  history.record_lookup(thread, kSecondName, 5 | kAliasBit);
   EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
   history.record_other_request(thread);
   EXPECT_TRUE(history.is_renaming(thread));
@@ -112,10 +112,11 @@ TEST(LookupHistory, SkippedMoveRestartsOnlyACallThatResolvesAPathAfterIt) {
 
 TEST(LookupHistory, ThreadsWithoutAnIdDoNotVouchForEachOther) {
   LookupHistory history;
-  history.record_lookup({0}, kFirstName, 5, {});
-  history.record_lookup({0}, kFirstName, 6, {});
-  EXPECT_EQ(history.take_found_node({0}, kFirstName, {}), std::nullopt);
-  EXPECT_EQ(history.take_found_node({0}, kFirstName, MonotonicTime(LookupHistory::kAmbiguityPeriod)), 6);
+  history.record_lookup({0}, kFirstName, 5);
+  history.record_lookup({0}, kFirstName, 6);
+  EXPECT_EQ(history.take_found_node({0}, kFirstName), std::nullopt);
+  history.record_lookup({0}, kFirstName, 6);
+  EXPECT_EQ(history.take_found_node({0}, kFirstName), 6);
 }
 
 }  // namespace

@@ -1,0 +1,106 @@
+#include "mount/dentries/reply_tracker.h"
+
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "mount/kernel/node_paths.h"
+#include "mount/page_cache/former_sizes.h"
+#include "mount/procfs/thread_status.h"
+
+namespace shoal {
+namespace {
+
+// Blocks. mkdir sends its LOOKUP under the exclusive lock, even on a read-only mount. The mount refuses that
+// name.
+bool lock_directory(const FileDescriptor& directory) {
+  return ::mkdirat(directory.get(), make_private_name(0).c_str(), 0) != 0 && errno == ENAMETOOLONG;
+}
+
+}  // namespace
+
+std::shared_ptr<TrackedReply> ReplyTracker::add_reply(pid_t thread_id, NodeId locked_id, std::string name) {
+  auto reply = std::make_shared<TrackedReply>(TrackedReply{.thread_id = thread_id,
+                                                           .locked_id = locked_id,
+                                                           .name = std::move(name),
+                                                           .recorded_at = loop_.now(),
+                                                           .next_lock_time = loop_.now() + kLockDelay});
+  if (thread_id != 0) replies_by_thread_[thread_id].push_back(reply);
+  return reply;
+}
+
+void ReplyTracker::record_request(pid_t thread_id) {
+  const auto* replies = replies_by_thread_.find(thread_id);
+  if (replies == nullptr) return;
+  for (const std::weak_ptr<TrackedReply>& reference : *replies) {
+    if (const auto reply = reference.lock()) reply->is_applied = true;
+  }
+  replies_by_thread_.erase(thread_id);
+}
+
+void ReplyTracker::record_sent_reply(pid_t thread_id) {
+  const auto* replies = replies_by_thread_.find(thread_id);
+  if (replies == nullptr) return;
+  for (const std::weak_ptr<TrackedReply>& reference : *replies) {
+    if (const auto reply = reference.lock()) reply->is_sent = true;
+  }
+}
+
+bool ReplyTracker::poll_thread(TrackedReply& reply) {
+  // Until the reply is sent, the thread sleeps as if it had applied it.
+  if (!reply.is_applied && reply.is_sent) reply.is_applied = has_applied_reply(reply.thread_id);
+  return reply.is_applied;
+}
+
+bool ReplyTracker::poll_reply(const std::shared_ptr<TrackedReply>& reply) {
+  if (!poll_thread(*reply) && reply->locked_id != 0 && loop_.now() >= reply->next_lock_time)
+    tasks_.spawn(confirm_by_lock(reply));
+  return reply->is_applied;
+}
+
+Task<> ReplyTracker::poll_after_delay(std::weak_ptr<TrackedReply> reply) {
+  co_await sleep_for(loop_, kLockDelay);
+  if (!reply.expired()) poll_reply(reply.lock());
+}
+
+Task<bool> ReplyTracker::wait_for_proof(std::shared_ptr<TrackedReply> reply, Duration timeout) {
+  const MonotonicTime deadline = loop_.now() + timeout;
+  Backoff backoff(loop_, 200us, 5ms);
+  while (!poll_reply(reply) && loop_.now() < deadline) co_await backoff.wait();
+  co_return reply->is_applied;
+}
+
+Task<> ReplyTracker::yield_to_thread(std::shared_ptr<TrackedReply> reply) {
+  Backoff backoff(loop_, 200us, 5ms);
+  while (loop_.now() < reply->recorded_at + kLockDelay && !poll_thread(*reply) &&
+         is_runnable(reply->thread_id))
+    co_await backoff.wait();
+}
+
+Task<> ReplyTracker::confirm_by_lock(std::shared_ptr<TrackedReply> reply) {
+  reply->next_lock_time = MonotonicTime::max();
+  // The kernel forgets no locked inode.
+  bool is_released = nodes_.find_state(reply->locked_id) == nullptr;
+  if (!is_released && !reply->name.empty())
+    is_released = co_await kernel_.lock_entry(reply->locked_id, reply->name);
+  if (!is_released) is_released = co_await lock_node(reply->locked_id);
+  reply->is_applied |= is_released;
+  reply->next_lock_time = loop_.now() + kLockDelay;
+}
+
+Task<bool> ReplyTracker::lock_node(NodeId node_id) {
+  const bool is_directory = node_id == kRootNodeId || (node_id & kDirectoryBit) != 0;
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
+  if (is_directory && !names) co_return false;
+  const std::function<int()> acquire_lock = [mount_point = kernel_.get_mount_point(), names, node_id,
+                                             inode_id = nodes_.get_inode_id(node_id)] {
+    const FileDescriptor node =
+        names ? open_names(mount_point, *names) : open_private_name(mount_point, node_id, inode_id);
+    if (get_file_id(node.get(), "") != FileId(mount_point.device, inode_id)) return ESTALE;
+    return (names ? lock_directory(node) : acquire_and_release_lock(node)) ? 0 : ESTALE;
+  };
+  const int error_number = co_await kernel_.call_for_node(node_id, acquire_lock);
+  co_return error_number == 0;
+}
+
+}  // namespace shoal
