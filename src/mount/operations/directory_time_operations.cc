@@ -82,7 +82,7 @@ Task<Result<Attributes>> FileSystem::fetch_required_attributes(const Request& re
   if (!attributes || !attributes->is_wide || is_own_request(request)) co_return attributes;
   const bool needs_times = co_await may_be_stat_target(request, inode_id);
   if (!needs_times) co_return attributes;
-  co_return co_await client_.complete_times(*std::move(attributes));
+  co_return co_await directory_times_.fetch_times(*std::move(attributes));
 }
 
 }  // namespace shoal
