@@ -106,6 +106,7 @@ void Follower::handle_heartbeat(const wire::Heartbeat& heartbeat, ReplyPath path
     reply.set_is_out_of_space(space.is_out_of_space);
     reply.mutable_space()->set_total_bytes(space.total_bytes);
     reply.mutable_space()->set_available_bytes(space.available_bytes);
+    reply.mutable_space()->set_free_bytes(space.free_bytes);
     reply.mutable_space()->set_usable_bytes(space.usable_bytes);
     reply.mutable_space()->set_writable_bytes(space.writable_bytes);
     reply.mutable_space()->set_compactable_bytes(space.compactable_bytes);

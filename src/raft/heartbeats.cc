@@ -90,8 +90,10 @@ void Heartbeats::set_retention(wire::Heartbeat& heartbeat) {
   LogIndex index = node_.applier.get_commit_index();
   for (const auto& [id, member] : quorum_.get_members()) {
     const Replicator& replicator = member.replicator;
-    index = std::min(index, replicator.get_rebuild_index().value_or(replicator.get_match_index()));
-    if (member.is_alive() && replicator.is_recovering()) heartbeat.set_ignores_retention_limit(true);
+    const LogIndex member_index = replicator.get_rebuild_index().value_or(replicator.get_match_index());
+    const bool is_rebuilding = member.is_alive() && replicator.is_recovering();
+    if (is_rebuilding || member_index >= min_retained_index_) index = std::min(index, member_index);
+    if (is_rebuilding) heartbeat.set_ignores_retention_limit(true);
   }
   heartbeat.set_retention_index(index + 1);
   node_.engine.set_retention_index(heartbeat.retention_index(), heartbeat.ignores_retention_limit());

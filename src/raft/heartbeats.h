@@ -24,6 +24,7 @@ class Heartbeats {
   void handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply);
   // Call after a change of the voters or of which of them count.
   void update_lease();
+  void end_retention_before(LogIndex index) { min_retained_index_ = std::max(min_retained_index_, index); }
 
   [[nodiscard]] std::uint64_t get_round() const { return round_; }
   [[nodiscard]] bool has_lease() const;
@@ -56,6 +57,7 @@ class Heartbeats {
   int quiet_tick_count_ = 0;
   bool announces_handover_ = false;
   LogIndex previous_tick_last_index_ = 0;
+  LogIndex min_retained_index_ = 0;
   MonotonicTime lease_expiry_ = MonotonicTime::min();
   std::deque<Waiter> waiters_;
   ScheduledCall round_call_;

@@ -45,6 +45,7 @@ class Leader {
   [[nodiscard]] bool lacks_checksum_quorum() const;
 
   void request_heartbeats() { heartbeats_.request_round(); }
+  void end_retention_before(LogIndex index) { heartbeats_.end_retention_before(index); }
   void announce_handover() { heartbeats_.announce_handover(); }
 
   void handle_reply(const wire::Envelope& reply);

@@ -207,6 +207,10 @@ std::uint64_t Replica::get_fully_replicated_index() const {
   return index;
 }
 
+void Replica::end_retention_before(LogIndex index) {
+  if (node_->leader) node_->leader->end_retention_before(index);
+}
+
 double Replica::get_available_fraction() const {
   const StorageSpace space = engine_.get_space();
   return static_cast<double>(space.available_bytes) /
@@ -216,14 +220,15 @@ double Replica::get_available_fraction() const {
 StorageSpace Replica::get_space() const {
   StorageSpace space = engine_.get_space();
   if (!node_->leader) return space;
-  const std::int64_t own_writable_bytes = space.writable_bytes;
   std::int64_t compacted_usable_bytes =
       space.usable_bytes + static_cast<std::int64_t>(space.compactable_bytes);
+  space.leader_usable_bytes = compacted_usable_bytes;
   for (const auto& [member_id, member] : node_->leader->get_quorum().get_members()) {
     const auto& reported = member.contact.space;
     if (!member.is_voter || !member.is_alive() || reported.total_bytes() == 0) continue;
     space.total_bytes = std::min(space.total_bytes, reported.total_bytes());
     space.available_bytes = std::min(space.available_bytes, reported.available_bytes());
+    space.free_bytes = std::min(space.free_bytes, reported.free_bytes());
     space.usable_bytes = std::min(space.usable_bytes, reported.usable_bytes());
     space.writable_bytes = std::min(space.writable_bytes, reported.writable_bytes());
     space.is_out_of_space |= member.contact.is_out_of_space;
@@ -233,7 +238,6 @@ StorageSpace Replica::get_space() const {
                  reported.usable_bytes() + static_cast<std::int64_t>(reported.compactable_bytes()));
   }
   space.compactable_bytes = static_cast<std::uint64_t>(compacted_usable_bytes - space.usable_bytes);
-  space.free_bytes -= std::min<std::uint64_t>(space.free_bytes, own_writable_bytes - space.writable_bytes);
   return space;
 }
 

@@ -108,6 +108,7 @@ class Replica final : public ReplicatedLog {
   std::uint64_t get_agreed_time_ns() override;
   [[nodiscard]] Address get_leader_address() const override;
   [[nodiscard]] StorageSpace get_space() const override;
+  void end_retention_before(LogIndex index) override;
   [[nodiscard]] double get_available_fraction() const override;
   [[nodiscard]] std::uint64_t get_revival_version() const override;
   [[nodiscard]] std::uint64_t get_commit_index() const override;

@@ -88,11 +88,13 @@ class ReplicatedLog {
   virtual std::uint64_t get_agreed_time_ns() = 0;
   // Empty if no leader is known.
   [[nodiscard]] virtual Address get_leader_address() const = 0;
-  // Of each quantity, the least value among this member and the live voters that it leads. Their free_bytes
-  // are estimated from their writable_bytes, as if their indexes had the size of this member's.
+  // Of each quantity, the least value among this member and the live voters that it leads.
   [[nodiscard]] virtual StorageSpace get_space() const = 0;
   // True if a member has only its reserve of disk space left, which is kept for removals.
   [[nodiscard]] bool is_out_of_space() const { return get_space().is_out_of_space; }
+  // For the rest of this leader's term, no log is retained for a member that lacks the entry at `index`,
+  // unless it is being rebuilt.
+  virtual void end_retention_before(LogIndex index) = 0;
   // The share of this member's capacity that is free, from 0 to 1.
   [[nodiscard]] virtual double get_available_fraction() const = 0;
   // Rises whenever the group continues from one replica, and so may have lost committed entries.

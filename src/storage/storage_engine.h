@@ -115,6 +115,8 @@ struct StorageSpace {
   // How much usable_bytes will grow with an overdue compaction of the index. 0 if that does not fit.
   std::uint64_t compactable_bytes = 0;
   LogIndex applied_index = 0;  // The other fields include the entries up to this one.
+  // Only from a leader's ReplicatedLog: its own usable_bytes and compactable_bytes, which do not lag.
+  std::int64_t leader_usable_bytes = 0;
 };
 
 struct StorageStatistics {
