@@ -68,6 +68,9 @@ int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, s
 ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, off_t offset);
 /* Returns length. After a failure, any part of the range may have been written. */
 ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t length, off_t offset);
+/* As shoal_pwrite, but writes one aligned MiB at a time, and returns a short count if a later one lacks
+ * space. The rest of the range is then unchanged, as all of it is after -ENOSPC. */
+ssize_t shoal_pwrite_ordered(shoal_file* file, const void* content, size_t length, off_t offset);
 /* Writes at the end of the file, atomically with respect to all clients, and returns length. Stores the
  * position of the first byte in *offset unless offset is NULL. length is from 1 byte to 64 MiB. */
 ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t* offset);

@@ -38,4 +38,18 @@ Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string
   co_return {};
 }
 
+Task<Result<std::size_t>> write_prefix_from_buffer(OpenFile& file, std::uint64_t offset,
+                                                   std::string_view content, MonotonicTime call_start_time) {
+  std::size_t written_size = 0;
+  while (written_size < content.size()) {
+    const std::uint64_t position = offset + written_size;
+    const std::string_view part = content.substr(written_size, kChunkSize - position % kChunkSize);
+    const Status status = co_await write_from_buffer(file, position, part, call_start_time);
+    if (status.code() == ErrorCode::kNoSpace && written_size != 0) break;
+    SHOAL_CO_TRY(status);
+    written_size += part.size();
+  }
+  co_return written_size;
+}
+
 }  // namespace shoal::c_api

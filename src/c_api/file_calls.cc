@@ -16,6 +16,22 @@ Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   co_return co_await volume.clear_privilege_bits(handle.inode);
 }
 
+ssize_t write_file(shoal_file* file, const void* content, size_t length, off_t offset, bool may_be_short) {
+  return run_call([&]() -> Result<std::size_t> {
+    SHOAL_TRY(check_writable(file));
+    SHOAL_TRY(check_buffer({"content", content}, length));
+    SHOAL_TRY(check_not_negative("offset", offset));
+    return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
+      SHOAL_CO_TRY(co_await prepare_write(volume, *file));
+      const std::string_view buffer(static_cast<const char*>(content), length);
+      const MonotonicTime start_time = volume.get_client().get_router().get_loop().now();
+      if (may_be_short) co_return co_await write_prefix_from_buffer(*file->file, offset, buffer, start_time);
+      SHOAL_CO_TRY(co_await write_from_buffer(*file->file, offset, buffer, start_time));
+      co_return length;
+    });
+  });
+}
+
 }  // namespace
 
 extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, shoal_file** file) {
@@ -49,18 +65,11 @@ extern "C" ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, of
 }
 
 extern "C" ssize_t shoal_pwrite(shoal_file* file, const void* content, size_t length, off_t offset) {
-  return run_call([&]() -> Result<std::size_t> {
-    SHOAL_TRY(check_writable(file));
-    SHOAL_TRY(check_buffer({"content", content}, length));
-    SHOAL_TRY(check_not_negative("offset", offset));
-    return file->client.run_task([&](Volume& volume) -> Task<Result<std::size_t>> {
-      SHOAL_CO_TRY(co_await prepare_write(volume, *file));
-      SHOAL_CO_TRY(co_await write_from_buffer(*file->file, offset,
-                                              {static_cast<const char*>(content), length},
-                                              volume.get_client().get_router().get_loop().now()));
-      co_return length;
-    });
-  });
+  return write_file(file, content, length, offset, /*may_be_short=*/false);
+}
+
+extern "C" ssize_t shoal_pwrite_ordered(shoal_file* file, const void* content, size_t length, off_t offset) {
+  return write_file(file, content, length, offset, /*may_be_short=*/true);
 }
 
 extern "C" ssize_t shoal_append(shoal_file* file, const void* content, size_t length, off_t* offset) {

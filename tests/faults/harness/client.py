@@ -5,7 +5,9 @@ import struct
 
 from .processes import BUILD_DIRECTORY
 
-LONG_RESULT_FUNCTIONS = {"pread", "pwrite", "append", "seek", "getxattr", "fgetxattr", "listxattr", "readlink"}
+LONG_RESULT_FUNCTIONS = {
+    "pread", "pwrite", "pwrite_ordered", "append", "seek", "getxattr", "fgetxattr", "listxattr", "readlink",
+}
 
 
 def convert_argument(value):

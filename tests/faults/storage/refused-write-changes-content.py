@@ -1,6 +1,6 @@
 """An overwrite crosses a chunk boundary while one set is full. If it gives ENOSPC, the file must be unchanged.
 
-With --library it uses shoal_pwrite. With --control the overwrite lies within the first chunk.
+With --library it uses shoal_pwrite_ordered. With --control the overwrite lies within the first chunk.
 """
 # Properties: seconds=15 variant=library
 import os
@@ -38,7 +38,10 @@ def check_promise():
     def overwrite_range(path, content, offset):
         if "--library" in sys.argv:
             file = client.open_file(path, os.O_WRONLY)
-            return get_call_result(client.library.check_result, client.library.write_range(file, content, offset))
+            count = client.library.pwrite_ordered(file, content, len(content), offset)
+            expected = OLD_CONTENT[:offset] + content[:count] + OLD_CONTENT[offset + count:]
+            require(count < 0 or client.read_file(path) == expected, f"{path} is wrong after a write of {count=}")
+            return get_call_result(client.library.check_result, count)
         descriptor = os.open(root + path, os.O_WRONLY)
         result = get_call_result(os.pwrite, descriptor, content, offset)
         os.close(descriptor)
