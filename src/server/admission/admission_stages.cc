@@ -12,6 +12,9 @@
 namespace shoal {
 namespace {
 
+// A smaller mutation does not wait for the proposals of bulk writes.
+constexpr std::int64_t kMinLimitedBytes = kKiB;
+
 Task<Status> wait_for_short_leases(ShortLeaseManager::Change& change) {
   co_await change.recall_conflicts();
   co_return {};
@@ -25,31 +28,28 @@ StageResult recall_short_leases(AdmissionContext& context, Mutation& mutation) {
   return wait_for_short_leases(change);
 }
 
-Task<Status> wait_for_space(AdmissionContext& context, Mutation& mutation, std::int64_t byte_count) {
-  const SpaceUse use = find_space_use(context.leader.state, mutation.request, mutation.payloads);
-  SHOAL_CO_TRY(co_await context.space_gate.wait_and_reserve(byte_count, mutation.request,
-                                                            mutation.call_start_time, use));
-  mutation.space.emplace(context.space_gate, byte_count);
+Task<Status> wait_for_space(AdmissionContext& context, Mutation& mutation, SpaceCost cost) {
+  SHOAL_CO_ASSIGN(mutation.space, co_await context.space_gate.wait_and_reserve(
+                                      cost, get_waiter_id(mutation.request), mutation.call_start_time));
   co_return {};
 }
 
 StageResult reserve_space(AdmissionContext& context, Mutation& mutation) {
   if (mutation.space) return Status();
-  const std::int64_t byte_count = estimate_required_space(mutation.request, mutation.payloads);
-  mutation.is_fenced = byte_count > 0;
-  if (byte_count == 0) SHOAL_TRY(context.space_gate.admit_to_reserve(mutation.request));
-  if (context.space_gate.try_reserve(byte_count)) {
-    mutation.space.emplace(context.space_gate, byte_count);
-    return Status();
-  }
+  mutation.space =
+      context.space_gate.try_reserve_ample_space(estimate_data_bytes(mutation.request, mutation.payloads));
+  if (mutation.space) return Status();
+  const SpaceCost cost = estimate_space_cost(mutation.command, {context.leader.state, mutation.payloads});
+  mutation.space = context.space_gate.try_reserve(cost);
+  if (mutation.space) return Status();
   // The state machine answers a request that has run with its first outcome.
   if (mutation.request.has_retry_id() && may_have_run(context.leader.state, mutation.request))
     return ErrorCode::kNoSpace;
-  return wait_for_space(context, mutation, byte_count);
+  return wait_for_space(context, mutation, cost);
 }
 
 StageResult pass_refusal_fence(AdmissionContext& context, Mutation& mutation) {
-  if (!mutation.is_fenced || mutation.fenced_proposal) return Status();
+  if (!mutation.request.has_retry_id() || mutation.fenced_proposal) return Status();
   SHOAL_TRY(context.refusals.check_request(mutation.request));
   mutation.fenced_proposal.emplace(context.refusals, mutation.request.retry_id());
   return Status();
@@ -127,7 +127,8 @@ Task<Status> wait_for_finished_proposal(AdmissionContext& context) {
 }
 
 StageResult limit_proposed_bytes(AdmissionContext& context, Mutation& mutation) {
-  if (!mutation.is_fenced || !context.space_gate.is_proposal_limit_reached(context.proposed_bytes))
+  if (mutation.get_reserved_bytes() < kMinLimitedBytes ||
+      !context.space_gate.is_proposal_limit_reached(context.proposed_bytes))
     return Status();
   return wait_for_finished_proposal(context);
 }

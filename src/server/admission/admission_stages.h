@@ -35,6 +35,7 @@ struct Mutation {
   Mutation(const Mutation&) = delete;
   Mutation& operator=(const Mutation&) = delete;
   ~Mutation() { command.unsafe_arena_release_request(); }
+  [[nodiscard]] std::int64_t get_reserved_bytes() const { return space ? space->get_byte_count() : 0; }
 
   pb::SetRequest& request;
   std::vector<Bytes> payloads;
@@ -46,7 +47,6 @@ struct Mutation {
   // Kept between proposals.
   std::optional<ShortLeaseManager::Change> short_lease_change;
   std::optional<SpaceGate::Reservation> space;
-  bool is_fenced = false;  // Every copy of the request passes the RefusalFence.
   std::optional<RefusalFence::Proposal> fenced_proposal;
   RecordQueues::Ticket lock_ticket;
   RecordQueues::Ticket chunk_ticket;

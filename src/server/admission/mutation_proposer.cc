@@ -44,7 +44,7 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
     });
     {
       const RequestDeadlines::Proposal pending(context_.deadlines, mutation.deadline);
-      const std::int64_t reserved_bytes = mutation.space ? mutation.space->get_byte_count() : 0;
+      const std::int64_t reserved_bytes = mutation.get_reserved_bytes();
       admission_.proposed_bytes += reserved_bytes;
       const absl::Cleanup finish_proposal = [&] {
         admission_.proposed_bytes -= reserved_bytes;
@@ -72,9 +72,7 @@ bool MutationProposer::try_refuse_unlogged(Mutation& mutation, const Status& ref
     return true;
   }
   mutation.fenced_proposal.reset();
-  if (mutation.is_fenced && is_space_refusal(refusal.code()) &&
-      try_fence_refusal(request, refusal.code(), outcome))
-    return true;
+  if (is_space_refusal(refusal.code()) && try_fence_refusal(request, refusal.code(), outcome)) return true;
   const Status timely = context_.deadlines.check_deadline(request);
   set_status(outcome, timely);
   return !timely;

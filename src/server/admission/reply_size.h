@@ -6,9 +6,11 @@
 
 namespace shoal {
 
+constexpr std::size_t kTypicalEntrySize = 64;
+
 // False if the reply to `request` needs no admission, whatever the state.
 bool may_have_large_reply(const pb::SetRequest& request);
-// Returns the bytes of file content that `request` would return now, or an estimate for a listing.
+// Requires an operation with Operation::estimate_reply_size.
 Result<std::size_t> estimate_reply_size(SetState& state, const pb::SetRequest& request);
 
 }  // namespace shoal

@@ -4,11 +4,8 @@
 
 #include <algorithm>
 
-#include "protocol/protocol_limits.h"
-#include "server/admission/record_copies.h"
+#include "protocol/stripes.h"
 #include "state/namespace/blockers.h"
-#include "state/namespace/extents.h"
-#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {
@@ -21,76 +18,16 @@ constexpr Duration kStallTimeout = 10s;
 constexpr Duration kMinShortageDuration = 3s;
 // A shortage is over once this part of the reserve is usable.
 constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
-// This part of the reserve may be used in advance of the removal of unlinked files.
-constexpr std::int64_t kReserveBytesPerAdvanceByte = 8;
-constexpr std::int64_t kReserveBytesPerCopiedByte = 4;
-constexpr std::int64_t kReserveBytesPerGrowthByte = 4;
-// Overwrites keep a part that growth cannot take, and leave a part for the copies that return their space.
-constexpr std::int64_t kReserveBytesPerGrowingWritebackByte = 16;
-constexpr std::int64_t kReserveBytesPerOverwritingWritebackByte = 8;
+// A removal whose records do not fit waits while those of unlinked files take this part of the reserve.
+constexpr std::int64_t kReserveBytesPerUnlinkedRecordByte = 4;
 constexpr std::int64_t kFreeBytesPerProposedByte = 16;
 constexpr std::int64_t kMinProposalLimitBytes = kMiB;
-// Members report the space of a copied record after about one period. The copies of a period may take only a
-// part of the free space, so that late reports do not fill a disk.
-constexpr Duration kRecordCopyPeriod = 2s;
-constexpr std::int64_t kFreeBytesPerRecordByte = 4;
 
-std::int64_t get_reserve_bytes(const StorageSpace& space) {
-  return static_cast<std::int64_t>(space.available_bytes) - space.usable_bytes;
-}
-
-std::size_t get_acl_size(const pb::SetRequest& request) {
-  return request.set_attributes().access_acl().size() + request.set_attributes().default_acl().size();
-}
-
-bool consumes_space(const pb::SetRequest& request) {
-  if (request.has_append() || request.set_extended_attribute().has_value()) return true;
-  if (get_acl_size(request) > 0) return true;
-  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
-    // A full volume needs its repair to free the files from before a revival.
-    return step->has_create_entry() || step->has_create_inode() ||
-           (step->has_add_link() && !step->has_restored_link());
-  });
-}
-
-bool lengthens_names(const pb::SetRequest& request) {
-  std::ptrdiff_t added_size = 0;
-  for (const pb::Step* step : get_steps(request))
-    added_size +=
-        std::ssize(step->insert_entry().name().name()) - std::ssize(step->remove_entry().name().name());
-  return added_size > 0;
-}
-
-// For a mutation without a reservation. Each one from a client counts as growth unless it is listed here.
-bool may_enlarge_index(const pb::SetRequest& request) {
-  switch (request.operation_case()) {
-    case pb::SetRequest::kExecute:
-    case pb::SetRequest::kPrepare:
-      return lengthens_names(request);
-    // A hole frees space, and a write that has begun must be able to end.
-    case pb::SetRequest::kWriteInode:
-      return request.write_inode().end() != 0 && !request.write_inode().has_data_epoch();
-    case pb::SetRequest::kReserveChunks:
-      return request.reserve_chunks().purpose() != pb::ReserveChunks::PURPOSE_HOLE &&
-             !request.reserve_chunks().has_previous_epoch();
-    case pb::SetRequest::kWriteChunk:            // A hole.
-    case pb::SetRequest::kSetAttributes:         // Without an ACL.
-    case pb::SetRequest::kSetExtendedAttribute:  // A removal.
-    case pb::SetRequest::kSetFileLocks:          // The state of these three lasts only while a file is open.
-    case pb::SetRequest::kChangePageLease:
-    case pb::SetRequest::kListWatcher:
-      return false;
-    default:
-      return request.has_retry_id();
-  }
-}
-
-// The batches of a move have no id of their own, so they share one position.
-SpaceWaitQueue::WaiterId get_waiter_id(const pb::SetRequest& request) {
-  if (request.has_retry_id()) return {request.retry_id().session_id(), request.retry_id().sequence()};
-  if (const pb::Transaction* transaction = find_transaction(request))
-    return {transaction->session_id(), transaction->sequence()};
-  return {0, request.slot()};
+// Until the set is full, a writeback waits for garbage as other writes do, so that it cannot starve them.
+SpaceCost get_ordinary_cost(const SpaceCost& cost) {
+  if (cost.space_class != SpaceClass::kWriteback) return cost;
+  return {
+      .space_class = SpaceClass::kNewData, .data_bytes = cost.data_bytes, .record_bytes = cost.record_bytes};
 }
 
 // A chunk that has changed after `clock` does not count, since it may go on changing and never be compacted.
@@ -104,88 +41,49 @@ bool may_compactions_free(const SetState& state, Timestamp clock, std::int64_t b
 
 }  // namespace
 
-std::int64_t estimate_required_space(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  if (request.import_batch().uses_reserve() || request.recovery_version() != 0) return 0;
-  if (payloads.empty() && !request.has_import_batch())
-    return consumes_space(request) ? estimate_stored_bytes(request.set_extended_attribute().value().size() +
-                                                           get_acl_size(request))
-                                   : 0;
-  std::int64_t byte_count = 0;
-  for (const Bytes& payload : payloads) byte_count += estimate_stored_bytes(payload.size());
-  for (const pb::Record& record : request.import_batch().records()) {
-    if (record.has_value()) byte_count += std::ssize(record.key()) + std::ssize(record.value());
-  }
-  return byte_count;
+// The batches of a move have no id of their own, so they share one position.
+SpaceWaitQueue::WaiterId get_waiter_id(const pb::SetRequest& request) {
+  if (request.has_retry_id()) return {request.retry_id().session_id(), request.retry_id().sequence()};
+  if (const pb::Transaction* transaction = find_transaction(request))
+    return {transaction->session_id(), transaction->sequence()};
+  return {0, request.slot()};
 }
 
-ChunkId get_written_chunk(const pb::SetRequest& request) {
-  if (request.has_write_inode()) return {request.write_inode().inode_id(), 0};
-  if (request.has_append()) return {request.append().inode_id(), 0};
-  return {request.write_chunk().inode_id(), request.write_chunk().chunk_index()};
-}
-
-SpaceUse find_space_use(SetState& state, const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
-  if (!request.is_writeback() || payloads.empty()) return SpaceUse::kOrdinary;
-  const auto [inode_id, chunk_index] = get_written_chunk(request);
-  const Result<std::optional<pb::Chunk>> chunk = find_chunk(state, inode_id, chunk_index);
-  if (!chunk) return SpaceUse::kGrowingWriteback;
-  const std::uint64_t offset =
-      chunk_index == 0 ? request.write_inode().offset() : request.write_chunk().offset();
-  for (const Interval& stored :
-       get_rewritten_ranges(chunk->value_or(pb::Chunk()), RewriteMode::kCompaction)) {
-    if (stored.begin <= offset && offset + payloads.front().size() <= stored.end)
-      return SpaceUse::kOverwritingWriteback;
-  }
-  return SpaceUse::kGrowingWriteback;
-}
-
-bool SpaceGate::try_reserve(std::int64_t byte_count) {
-  return byte_count == 0 || try_reserve(byte_count, context_.log.get_space(), 0,
-                                        wait_queue_.get_total_bytes(context_.loop.now()));
-}
-
-bool SpaceGate::try_reserve(std::int64_t byte_count, const StorageSpace& space, std::int64_t advance_bytes,
-                            std::int64_t earlier_waiter_bytes) {
-  if (byte_count < kMinOrderedBytes) earlier_waiter_bytes = 0;
-  if (std::min(space.usable_bytes + advance_bytes, space.writable_bytes) <
-      reserved_bytes_ + earlier_waiter_bytes + byte_count)
-    return false;
-  reserved_bytes_ += byte_count;
+std::optional<SpaceGate::Reservation> SpaceGate::try_reserve_ample_space(std::int64_t data_bytes) {
+  const MonotonicTime now = context_.loop.now();
+  if (!context_.space_budget.has_ample_space(context_.log.get_space(),
+                                             data_bytes + wait_queue_.get_total_bytes(now)))
+    return std::nullopt;
   stall_.reset();
-  writeback_stall_time_.reset();
-  if (space.usable_bytes - reserved_bytes_ > get_reserve_bytes(space) / kReserveBytesPerRecoveredByte)
-    shortage_start_time_.reset();
-  return true;
+  writeback_stall_.reset();
+  shortage_start_time_.reset();
+  return context_.space_budget.reserve_space({.data_bytes = data_bytes}, now);
 }
 
-bool SpaceGate::try_reserve_writeback(const SpaceWaitQueue::Waiter& waiter, const StorageSpace& space,
-                                      std::int64_t advance_bytes, SpaceUse use) {
-  std::int64_t required_bytes = reserved_bytes_ + waiter.byte_count;
-  // Until the set is full, a writeback waits for garbage as other writes do, so that it cannot starve them.
-  if (space.usable_bytes >= required_bytes) return false;
-  has_writeback_needed_reserve_ = true;
-  const std::int64_t permitted_bytes =
-      std::min(space.usable_bytes + advance_bytes, space.writable_bytes) +
-      get_reserve_bytes(space) / (use == SpaceUse::kGrowingWriteback
-                                      ? kReserveBytesPerGrowingWritebackByte
-                                      : kReserveBytesPerOverwritingWritebackByte);
-  for (const auto& [start_time, byte_count] : waiting_overwrites_) {
-    if (start_time >= waiter.start_time || required_bytes > permitted_bytes) break;
-    required_bytes += byte_count;
+std::optional<SpaceGate::Reservation> SpaceGate::try_reserve(const SpaceCost& cost) {
+  return try_reserve(get_ordinary_cost(cost), context_.log.get_space(),
+                     wait_queue_.get_total_bytes(context_.loop.now()));
+}
+
+std::optional<SpaceGate::Reservation> SpaceGate::try_reserve(SpaceCost cost, const StorageSpace& space,
+                                                             std::int64_t earlier_waiter_bytes) {
+  const MonotonicTime now = context_.loop.now();
+  const bool is_new_data = cost.space_class == SpaceClass::kNewData;
+  const auto find_shortage = [&](std::int64_t extra_bytes) {
+    SpaceCost total_cost = cost;
+    total_cost.data_bytes += extra_bytes;
+    return context_.space_budget.find_shortage(total_cost, space, now);
+  };
+  if (!find_shortage(is_new_data && cost.data_bytes >= kMinOrderedBytes ? earlier_waiter_bytes : 0)
+           .is_empty())
+    return std::nullopt;
+  if (is_new_data) {
+    stall_.reset();
+    writeback_stall_.reset();
+    if (find_shortage(get_reserve_bytes(space) / kReserveBytesPerRecoveredByte).data_bytes == 0)
+      shortage_start_time_.reset();
   }
-  if (required_bytes > permitted_bytes) return false;
-  reserved_bytes_ += waiter.byte_count;
-  writeback_stall_time_.reset();
-  return true;
-}
-
-bool SpaceGate::try_reserve_copy(std::int64_t byte_count) {
-  const StorageSpace space = context_.log.get_space();
-  if (space.writable_bytes + get_reserve_bytes(space) / kReserveBytesPerCopiedByte <
-      reserved_bytes_ + byte_count)
-    return false;
-  reserved_bytes_ += byte_count;
-  return true;
+  return context_.space_budget.reserve_space(cost, now);
 }
 
 bool SpaceGate::is_proposal_limit_reached(std::int64_t proposed_bytes) const {
@@ -203,138 +101,135 @@ std::int64_t SpaceGate::estimate_compactable_bytes(const StorageSpace& space) {
   return static_cast<std::int64_t>(compactable_bytes_);
 }
 
-Status SpaceGate::check_and_reserve(std::int64_t byte_count, const SpaceWaitQueue::Waiter& waiter,
-                                    bool is_first_check, std::int64_t volume_striped_bytes, SpaceUse use) {
+Result<SpaceGate::Reservation> SpaceGate::check_and_reserve(Attempt& attempt) {
   const StorageSpace space = context_.log.get_space();
-  PendingSpace pending = closed_files_.estimate_pending_space();
-  pending.total.striped_bytes = std::max(pending.total.striped_bytes, volume_striped_bytes);
   const MonotonicTime now = context_.loop.now();
+  const SpaceCost cost = get_ordinary_cost(attempt.cost);
   // Such a mutation no longer waits behind others, which may belong to later calls.
-  const bool has_timed_out = now - waiter.start_time >= kSpaceWaitTimeout;
-  const std::int64_t advance_bytes = std::min(estimate_local_bytes(context_.state, pending.unlinked),
-                                              get_reserve_bytes(space) / kReserveBytesPerAdvanceByte);
-  if (try_reserve(byte_count, space, advance_bytes, has_timed_out ? 0 : waiter.earlier_bytes)) return {};
-  if (use != SpaceUse::kOrdinary && try_reserve_writeback(waiter, space, advance_bytes, use)) return {};
-  const std::int64_t missing_bytes = reserved_bytes_ + byte_count - space.usable_bytes;
-  if (missing_bytes > 0) {
+  const bool has_timed_out = now - attempt.waiter.start_time >= kSpaceWaitTimeout;
+  if (auto reservation = try_reserve(cost, space, has_timed_out ? 0 : attempt.waiter.earlier_bytes))
+    return *std::move(reservation);
+  // Its copy is deleted with its file, which needs only a compaction of the newest tables.
+  if (cost.space_class == SpaceClass::kRemoval) {
+    if (closed_files_.estimate_pending_space().record_bytes >
+        get_reserve_bytes(space) / kReserveBytesPerUnlinkedRecordByte)
+      return ErrorCode::kWouldBlock;
+    return context_.space_budget.reserve_space(cost, now);
+  }
+  const SpaceShortage shortage = context_.space_budget.find_shortage(cost, space, now);
+  if (attempt.cost.space_class == SpaceClass::kWriteback) {
+    has_writeback_needed_reserve_ |= shortage.data_bytes > 0;
+    const bool is_stalled = stall_ && now - stall_->start_time >= kMinShortageDuration;
+    if (shortage.data_bytes > 0 || shortage.awaits_reports || is_stalled)
+      return check_and_reserve_writeback(attempt, space);
+  }
+  return record_shortage(attempt, shortage, space) ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+}
+
+Result<SpaceGate::Reservation> SpaceGate::check_and_reserve_writeback(Attempt& attempt,
+                                                                      const StorageSpace& space) {
+  SpaceBudget& budget = context_.space_budget;
+  const MonotonicTime now = context_.loop.now();
+  // Stores to holes have a part of their own, which also bounds the delay that they cause for overwrites.
+  const bool fills_holes = 2 * attempt.cost.growth_bytes > attempt.cost.data_bytes;
+  const MonotonicTime queue_time = fills_holes ? MonotonicTime::min() : attempt.waiter.start_time;
+  SpaceCost total_cost = attempt.cost;
+  for (const auto& [start_time, byte_count] : waiting_writebacks_) {
+    if (start_time >= queue_time || total_cost.data_bytes > get_reserve_bytes(space)) break;
+    total_cost.data_bytes += byte_count;
+  }
+  if (budget.find_shortage(total_cost, space, now).is_empty()) {
+    writeback_stall_.reset();
+    return budget.reserve_space(attempt.cost, now);
+  }
+  const SpaceShortage shortage = budget.find_shortage(attempt.cost, space, now);
+  bool should_wait = record_shortage(attempt, shortage, space);
+  if (!attempt.writeback_position) attempt.writeback_position = waiting_writebacks_.emplace(queue_time, 0);
+  // Only a removal ends a shortage of growth_bytes, so later writebacks do not wait for that.
+  const bool needs_removal = shortage.growth_bytes > 0;
+  (*attempt.writeback_position)->second = needs_removal ? 0 : attempt.cost.data_bytes;
+  // The space of earlier overwrites returns, unless another program has taken it.
+  if (!needs_removal) {
+    if (!writeback_stall_) writeback_stall_ = {now, context_.log.get_commit_index()};
+    const Duration stall_duration = now - writeback_stall_->start_time;
+    should_wait |= stall_duration < kStallTimeout;
+    // A refusal would lose stores, whereas a member that lacks the log is rebuilt.
+    if (shortage.garbage_bytes > 0 && stall_duration >= kMinShortageDuration)
+      context_.log.end_retention_before(writeback_stall_->commit_index);
+  }
+  return should_wait ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+}
+
+bool SpaceGate::record_shortage(const Attempt& attempt, const SpaceShortage& shortage,
+                                const StorageSpace& space) {
+  const MonotonicTime now = context_.loop.now();
+  bool is_recent = false;
+  if (shortage.data_bytes > 0) {
     stall_.reset();
     if (!shortage_start_time_) shortage_start_time_ = now;
-    const std::int64_t compactable_bytes = estimate_compactable_bytes(space);
-    // Also for a call that has spent its timeout in an outage.
-    if (now - *shortage_start_time_ < kMinShortageDuration) return ErrorCode::kWouldBlock;
-    // The space of earlier overwrites returns, unless another program has taken it.
-    if (use == SpaceUse::kOverwritingWriteback) {
-      if (!writeback_stall_time_) writeback_stall_time_ = now;
-      if (now - *writeback_stall_time_ < kStallTimeout) return ErrorCode::kWouldBlock;
-    }
-    if (has_timed_out) return ErrorCode::kNoSpace;
-    // A lagging member's report also omits the compaction that the removals allow, so they need not cover
-    // missing_bytes. Records count twice, as the index does.
-    const bool awaits_member =
-        space.applied_index < pending.removal_index &&
-        estimate_local_bytes(context_.state, pending.unreported) + 2 * pending.unreported.record_bytes >=
-            std::min(missing_bytes, byte_count);
-    const bool is_expected = awaits_member ||
-                             estimate_local_bytes(context_.state, pending.total) + compactable_bytes >=
-                                 missing_bytes + (is_first_check ? waiter.earlier_bytes : 0) ||
-                             may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
-    return is_expected ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+    is_recent = now - *shortage_start_time_ < kMinShortageDuration;
+  } else if (shortage.growth_bytes > 0 || shortage.record_bytes > 0) {
+    if (!reserve_shortage_ || now - reserve_shortage_->last_time > kStallTimeout)
+      reserve_shortage_ = {now, now};
+    reserve_shortage_->last_time = now;
+    is_recent = now - reserve_shortage_->start_time < kMinShortageDuration;
+  } else if (shortage.garbage_bytes > 0) {
+    if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
+    return now - stall_->start_time < kStallTimeout;
+  } else {
+    // Only recent charges and earlier waiters are in its way, and those may yet be refused.
+    return true;
   }
-  // Only earlier waiters are in its way, and they may yet be refused.
-  if (space.writable_bytes >= reserved_bytes_ + byte_count) return ErrorCode::kWouldBlock;
-  if (!stall_ || space.usable_bytes > stall_->usable_bytes) stall_ = {now, space.usable_bytes};
-  return now - stall_->start_time < kStallTimeout ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
+  const bool is_expected = is_space_expected(
+      attempt, std::max({shortage.data_bytes, shortage.growth_bytes, shortage.record_bytes}), space);
+  // A recent shortage also delays a call that has spent its timeout in an outage.
+  return is_recent || (is_expected && now - attempt.waiter.start_time < kSpaceWaitTimeout);
 }
 
-Task<Status> SpaceGate::survey_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                           MonotonicTime call_start_time, SpaceUse use) {
-  const MonotonicTime now = context_.loop.now();
-  const bool is_first_check = !wait_queue_.contains(waiter_id);
-  SpaceWaitQueue::Waiter waiter =
-      wait_queue_.renew_waiter(waiter_id, byte_count, now, context_.state.get_clock());
-  waiter.start_time = std::min(waiter.start_time, call_start_time);
-  const Status status = check_and_reserve(byte_count, waiter, is_first_check, 0, use);
-  if (status.code() != ErrorCode::kNoSpace || context_.state.get_owned_slots() == kAllSlots) co_return status;
-  pb::SetResponse response;
-  // A failed survey reports no pending bytes.
-  static_cast<void>(co_await usage_reporter_.report_usage(pb::USAGE_SCOPE_VOLUME, response));
-  co_return check_and_reserve(byte_count, waiter, is_first_check,
-                              static_cast<std::int64_t>(response.usage().pending_striped_bytes()), use);
+bool SpaceGate::is_space_expected(const Attempt& attempt, std::int64_t missing_bytes,
+                                  const StorageSpace& space) {
+  const SpaceWaitQueue::Waiter& waiter = attempt.waiter;
+  FileSpace pending = closed_files_.estimate_pending_space();
+  pending.striped_bytes = std::max(pending.striped_bytes, attempt.volume_striped_bytes);
+  std::int64_t expected_bytes = estimate_compactable_bytes(space);
+  // A member that lags may have as much space as the leader once it has applied the earlier entries.
+  if (space.applied_index < waiter.start_index)
+    expected_bytes = std::max(expected_bytes, space.leader_usable_bytes - space.usable_bytes);
+  expected_bytes += estimate_local_bytes(context_.state, pending);
+  if (attempt.is_first_check && attempt.cost.data_bytes > 0) expected_bytes -= waiter.earlier_bytes;
+  return expected_bytes >= missing_bytes ||
+         may_compactions_free(context_.state, waiter.start_clock, missing_bytes);
 }
 
-Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, SpaceWaitQueue::WaiterId waiter_id,
-                                         MonotonicTime call_start_time, SpaceUse use) {
+Task<Result<SpaceGate::Reservation>> SpaceGate::wait_and_reserve(SpaceCost cost,
+                                                                 SpaceWaitQueue::WaiterId waiter_id,
+                                                                 MonotonicTime call_start_time) {
   const MonotonicTime deadline = context_.loop.now() + kMaxSpaceWaitPerAttempt;
-  const auto overwrite = use == SpaceUse::kOverwritingWriteback
-                             ? waiting_overwrites_.emplace(call_start_time, byte_count)
-                             : waiting_overwrites_.end();
-  const absl::Cleanup remove_overwrite = [&] {
-    if (overwrite != waiting_overwrites_.end()) waiting_overwrites_.erase(overwrite);
+  Attempt attempt{.cost = cost};
+  const absl::Cleanup remove_writeback = [&] {
+    if (attempt.writeback_position) waiting_writebacks_.erase(*attempt.writeback_position);
   };
-  Status status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time, use);
-  while (status.code() == ErrorCode::kWouldBlock) {
+  while (true) {
+    attempt.is_first_check = !wait_queue_.contains(waiter_id);
+    attempt.waiter = wait_queue_.renew_waiter(waiter_id, cost.data_bytes, context_.loop.now(),
+                                              context_.state.get_clock(), context_.log.get_commit_index());
+    attempt.waiter.start_time = std::min(attempt.waiter.start_time, call_start_time);
+    attempt.volume_striped_bytes = 0;
+    Result<Reservation> result = check_and_reserve(attempt);
+    // Other sets' unlinked files have chunks here. A failed survey reports no pending bytes.
+    if (result.code() == ErrorCode::kNoSpace && context_.state.get_owned_slots() != kAllSlots) {
+      pb::SetResponse response;
+      static_cast<void>(co_await usage_reporter_.report_usage(pb::USAGE_SCOPE_VOLUME, response));
+      attempt.volume_striped_bytes = static_cast<std::int64_t>(response.usage().pending_striped_bytes());
+      result = check_and_reserve(attempt);
+    }
+    if (result.code() != ErrorCode::kWouldBlock) {
+      wait_queue_.remove_waiter(waiter_id);
+      co_return result;
+    }
     if (context_.loop.now() >= deadline) co_return ErrorCode::kUnavailable;
     co_await sleep_for(context_.loop, SpaceWaitQueue::kUpdatePeriod);
-    status = co_await survey_and_reserve(byte_count, waiter_id, call_start_time, use);
   }
-  wait_queue_.remove_waiter(waiter_id);
-  co_return status;
-}
-
-Task<Status> SpaceGate::wait_and_reserve(std::int64_t byte_count, const pb::SetRequest& request,
-                                         MonotonicTime call_start_time, SpaceUse use) {
-  return wait_and_reserve(byte_count, get_waiter_id(request), call_start_time, use);
-}
-
-Status SpaceGate::admit_to_reserve(const pb::SetRequest& request) {
-  const StorageSpace space = context_.log.get_space();
-  // A copy of the whole index fits.
-  if (space.writable_bytes >= 0) return {};
-  if (request.recovery_version() != 0) return {};
-  const RecordCopies copies = estimate_record_copies(context_.state, request, /*unrepaired_revival=*/0);
-  const std::int64_t reserve_bytes = get_reserve_bytes(space);
-  const std::int64_t growth_bytes = space.usable_bytes + reserve_bytes / kReserveBytesPerGrowthByte;
-  if (growth_bytes < 0 && !copies.drops_link && may_enlarge_index(request))
-    return record_reserve_shortage(-growth_bytes);
-  if (copies.byte_count == 0) return {};
-  const MonotonicTime now = context_.loop.now();
-  if (now >= record_period_end_time_) {
-    record_period_end_time_ = now + kRecordCopyPeriod;
-    copied_record_bytes_ = 0;
-  }
-  // Negative if a member may lack the space to compact its index.
-  const std::int64_t spare_bytes = space.writable_bytes + reserve_bytes;
-  // Other changes must not take the space that a file with several links needs for its removal.
-  const std::int64_t min_free_bytes =
-      copies.drops_link && !copies.drops_last_link ? reserve_bytes / 2 : reserve_bytes / 4 * 3;
-  const std::int64_t missing_bytes =
-      copies.byte_count * kFreeBytesPerRecordByte -
-      std::max(spare_bytes, static_cast<std::int64_t>(space.free_bytes) - min_free_bytes);
-  if (missing_bytes + copied_record_bytes_ * kFreeBytesPerRecordByte <= 0) {
-    copied_record_bytes_ += copies.byte_count;
-    return {};
-  }
-  // Such a copy is deleted with its file, which needs only a compaction of the newest tables.
-  if (copies.drops_last_link) {
-    const bool must_wait = spare_bytes < 0 && closed_files_.estimate_pending_space().total.record_bytes >
-                                                  reserve_bytes / kReserveBytesPerCopiedByte;
-    return must_wait ? ErrorCode::kUnavailable : Status();
-  }
-  return missing_bytes <= 0 ? ErrorCode::kUnavailable : record_reserve_shortage(missing_bytes);
-}
-
-ErrorCode SpaceGate::record_reserve_shortage(std::int64_t missing_bytes) {
-  const MonotonicTime now = context_.loop.now();
-  const FileSpace pending = closed_files_.estimate_pending_space().total;
-  if (!reserve_shortage_ || now - reserve_shortage_->last_time > kStallTimeout)
-    reserve_shortage_ = {now, now};
-  reserve_shortage_->last_time = now;
-  const Duration duration = now - reserve_shortage_->start_time;
-  const std::int64_t compactable_bytes =
-      duration < kSpaceWaitTimeout ? estimate_compactable_bytes(context_.log.get_space()) : 0;
-  const bool is_expected = duration < kMinShortageDuration ||
-                           estimate_local_bytes(context_.state, pending) + compactable_bytes >= missing_bytes;
-  return is_expected ? ErrorCode::kUnavailable : ErrorCode::kNoSpace;
 }
 
 }  // namespace shoal

@@ -3,11 +3,12 @@
 namespace shoal {
 
 SpaceWaitQueue::Waiter SpaceWaitQueue::renew_waiter(WaiterId id, std::int64_t byte_count, MonotonicTime now,
-                                                    Timestamp clock) {
+                                                    Timestamp clock, std::uint64_t commit_index) {
   update_waiters(now);
   const auto [position, is_new] = positions_.try_emplace(id);
   if (is_new) {
-    position->second = waiters_.insert(waiters_.end(), {id, byte_count, total_bytes_, clock, now, now});
+    position->second =
+        waiters_.insert(waiters_.end(), {id, byte_count, total_bytes_, clock, commit_index, now, now});
     total_bytes_ += byte_count;
   }
   position->second->renewal_time = now;

@@ -20,6 +20,7 @@ class SpaceWaitQueue {
     std::int64_t byte_count = 0;
     std::int64_t earlier_bytes = 0;  // Of the waiters before it. It follows removals within kUpdatePeriod.
     Timestamp start_clock = 0;
+    std::uint64_t start_index = 0;  // The commit index at start_time.
     MonotonicTime start_time;
     MonotonicTime renewal_time;
   };
@@ -29,7 +30,8 @@ class SpaceWaitQueue {
   static constexpr Duration kRenewalTimeout = kMaxOverloadDelay + 1s;
 
   // Appends the waiter unless it is in the queue. It is removed kRenewalTimeout after the last call.
-  Waiter renew_waiter(WaiterId id, std::int64_t byte_count, MonotonicTime now, Timestamp clock);
+  Waiter renew_waiter(WaiterId id, std::int64_t byte_count, MonotonicTime now, Timestamp clock,
+                      std::uint64_t commit_index = 0);
   void remove_waiter(WaiterId id);
   std::int64_t get_total_bytes(MonotonicTime now);
   [[nodiscard]] bool contains(WaiterId id) const { return positions_.contains(id); }

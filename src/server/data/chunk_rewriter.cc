@@ -1,7 +1,5 @@
 #include "server/data/chunk_rewriter.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "routing/chunk_content.h"
 #include "server/service/record_reads.h"
 #include "state/namespace/file_data.h"
@@ -164,14 +162,17 @@ Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Ti
   const std::vector<Interval> ranges = get_rewritten_ranges(*chunk, mode);
   const std::int64_t required_bytes = estimate_stored_bytes(sum_lengths(ranges));
   const bool adds_data = ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
-  if (adds_data || !space_gate_.try_reserve_copy(required_bytes)) {
+  SpaceCost cost{.space_class = SpaceClass::kChunkCopy, .data_bytes = required_bytes};
+  std::optional<SpaceGate::Reservation> reservation;
+  if (!adds_data) reservation = space_gate_.try_reserve(cost);
+  if (!reservation) {
     if (mode == RewriteMode::kCompaction) co_return ErrorCode::kNoSpace;
     // The copy may use more of the reserve than the writeback, whose next attempt waits for space or fails.
     if (is_writeback && !adds_data) co_return ErrorCode::kUnavailable;
-    const SpaceUse use = is_writeback ? SpaceUse::kGrowingWriteback : SpaceUse::kOrdinary;
-    SHOAL_CO_TRY(co_await space_gate_.wait_and_reserve(required_bytes, chunk_id, call_start_time, use));
+    cost.space_class = is_writeback ? SpaceClass::kWriteback : SpaceClass::kNewData;
+    if (is_writeback) cost.growth_bytes = required_bytes;
+    SHOAL_CO_ASSIGN(reservation, co_await space_gate_.wait_and_reserve(cost, chunk_id, call_start_time));
   }
-  const absl::Cleanup release_space = [&] { space_gate_.release(required_bytes); };
   SHOAL_CO_TRY(co_await propose_rewrite(chunk_id, *chunk, ranges));
   if (mode == RewriteMode::kDefragmentation) co_return {};
   // The command has no effect if the chunk has changed.

@@ -65,12 +65,11 @@ void ClosedFileCollector::record_closed_files(const pb::HandlePoll& answer) {
   }
 }
 
-PendingSpace ClosedFileCollector::estimate_pending_space() {
+FileSpace ClosedFileCollector::estimate_pending_space() {
   if (scanned_clock_ != context_.state.get_clock() && !find_orphans())
     scanned_clock_ = context_.state.get_clock();
-  PendingSpace space{unlinked_space_, unlinked_space_, unreported_space_, removal_index_};
-  for (const auto& [time, removed_space] : recent_removals_) space.total += removed_space;
-  space.unreported += space.total;
+  FileSpace space = unlinked_space_;
+  for (const auto& [time, removed_space] : recent_removals_) space += removed_space;
   return space;
 }
 
@@ -117,11 +116,8 @@ bool ClosedFileCollector::find_orphans() {
 
 void ClosedFileCollector::expire_recent_removals() {
   const MonotonicTime now = context_.loop.now();
-  while (!recent_removals_.empty() && now - recent_removals_.front().first > kRemovalDuration) {
-    unreported_space_ += recent_removals_.front().second;
+  while (!recent_removals_.empty() && now - recent_removals_.front().first > kRemovalDuration)
     recent_removals_.pop_front();
-  }
-  if (context_.log.get_space().applied_index >= removal_index_) unreported_space_ = {};
 }
 
 Task<> ClosedFileCollector::forget_removed_orphans() {
@@ -213,7 +209,6 @@ void ClosedFileCollector::record_removals(std::span<const InodeId> inode_ids) {
   unlinked_space_.record_bytes -= std::min(unlinked_space_.record_bytes, removed.record_bytes);
   absl::erase_if(closed_times_, [&](const auto& closed) { return !orphans_.contains(closed.first.first); });
   recent_removals_.emplace_back(context_.loop.now(), removed);
-  removal_index_ = context_.log.get_commit_index();
   chunk_collector_.request_processing();
 }
 

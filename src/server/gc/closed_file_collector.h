@@ -36,14 +36,6 @@ struct FileSpace {
 // Returns the part of `space` that the set of `state` holds, if it has the first chunks.
 std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space);
 
-// The space that is about to become usable.
-struct PendingSpace {
-  FileSpace unlinked;    // Of unlinked files that no session renews.
-  FileSpace total;       // Also of files whose removal may not have reached every chunk and member.
-  FileSpace unreported;  // Also of older removals, while a member's report precedes removal_index.
-  std::uint64_t removal_index = 0;  // The log up to this index has the removals of all other files.
-};
-
 class ClosedFileCollector {
  public:
   ClosedFileCollector(LeaderContext& context, Transport& transport, const FileUseLog& uses,
@@ -51,7 +43,9 @@ class ClosedFileCollector {
 
   void renew_handles(const pb::InodeList& inodes);
   void record_closed_files(const pb::HandlePoll& answer);
-  PendingSpace estimate_pending_space();
+  // Returns the space that is about to become usable: that of unlinked files that no session renews, and of
+  // files whose removal may not have reached every chunk and member.
+  FileSpace estimate_pending_space();
 
  private:
   struct Orphan {
@@ -93,8 +87,6 @@ class ClosedFileCollector {
   absl::btree_map<InodeAndSession, MonotonicTime> closed_times_;  // The session's uses until then are over.
   FileSpace unlinked_space_;
   std::deque<std::pair<MonotonicTime, FileSpace>> recent_removals_;
-  FileSpace unreported_space_;  // Has left recent_removals_ since all reports last included removal_index_.
-  std::uint64_t removal_index_ = 0;
   TaskScope tasks_;
 };
 

@@ -14,6 +14,7 @@ Status apply_command(const pb::SetCommand& command, const ApplyContext& context)
 
 constinit const MaintenanceOperation kMarkRecordOperation{
     .operation_case = pb::SetCommand::kMarkRecord,
+    .space_class = SpaceClass::kRewrite,  // Without the mark, a read gets no lease.
     .apply = apply_command,
 };
 

@@ -48,6 +48,7 @@ constinit const Operation kAppendOperation{
     .size_class = SizeClass::kContent,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_as_new_data,
     .apply = apply_request,
     .serve = serve_request,
 };

@@ -1,8 +1,10 @@
 // Starts or ends a page lease, or changes the pages that it holds.
 #include "protocol/file_cache_rules.h"
+#include "protocol/stripes.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
+#include "state/namespace/inodes.h"
 #include "state/namespace/page_leases.h"
 
 namespace shoal {
@@ -42,6 +44,27 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return {};
 }
 
+// The refusal of a writable lease raises SIGBUS before any store. Once a file has one, a refusal would lose
+// stores or fail reads.
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  const pb::ChangePageLease& change = request.change_page_lease();
+  const Result<pb::Inode> inode = get_inode(context.state, change.inode_id());
+  if (!inode) return;
+  const pb::PageLease* lease = find_page_lease(*inode, change.lease_id());
+  if (change.action() == pb::ChangePageLease::START_WRITABLE && (lease == nullptr || !lease->is_writable())) {
+    const std::uint64_t size = inode->attributes().size();
+    const auto hole_size =
+        static_cast<std::int64_t>(size - std::min(size, get_stored_size(inode->attributes())));
+    const std::int64_t first_chunk_bytes = std::min<std::int64_t>(hole_size, kChunkSize);
+    cost.hole_bytes = estimate_local_bytes(context.state, {first_chunk_bytes, hole_size - first_chunk_bytes});
+  } else if (change.action() == pb::ChangePageLease::NOTIFY_WATCHERS) {
+    cost.space_class = SpaceClass::kCompletion;
+  } else if (lease != nullptr || inode->attributes().has_writable_pages() ||
+             change.lease_id() == inode->suspected_lease_id()) {
+    cost.space_class = classify_lease_change(cost);
+  }
+}
+
 }  // namespace
 
 constinit const Operation kChangePageLeaseOperation{
@@ -52,6 +75,7 @@ constinit const Operation kChangePageLeaseOperation{
     .needs_retry_id = true,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

@@ -53,6 +53,7 @@ constinit const Operation kExecuteOperation{
     .size_class = SizeClass::kContent,
     .validate = validate_steps,
     .add_reads = add_reads,
+    .classify_space = classify_steps,
     .apply = apply_request,
     .serve = serve_request,
 };

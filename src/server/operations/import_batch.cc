@@ -57,6 +57,13 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return co_await wait_for_full_replication(leader.context);
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& /*context*/, SpaceCost& cost) {
+  const pb::ImportBatch& batch = request.import_batch();
+  const bool adds_data =
+      !batch.uses_reserve() && std::ranges::any_of(batch.records(), &pb::Record::has_value);
+  cost.space_class = adds_data ? SpaceClass::kNewData : SpaceClass::kCompletion;
+}
+
 }  // namespace
 
 constinit const Operation kImportBatchOperation{
@@ -66,6 +73,7 @@ constinit const Operation kImportBatchOperation{
     .size_class = SizeClass::kServerTransfer,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

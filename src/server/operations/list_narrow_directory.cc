@@ -1,4 +1,5 @@
 // Returns all entries of a narrow directory, or a timestamp at which to list it in pages.
+#include "server/admission/reply_size.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 #include "state/namespace/inodes.h"
@@ -24,6 +25,13 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return {};
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& state) {
+  SHOAL_ASSIGN(const std::optional<pb::Inode> directory,
+               find_directory(state, request.list_narrow_directory()));
+  const std::uint32_t entry_count = directory ? directory->attributes().directory().entry_count() : 0;
+  return entry_count <= kEntryPageSize ? entry_count * kTypicalEntrySize : 0;
+}
+
 }  // namespace
 
 constinit const Operation kListNarrowDirectoryOperation{
@@ -31,6 +39,7 @@ constinit const Operation kListNarrowDirectoryOperation{
     .roles = kReaderRoles,
     .get_slot = get_request_slot,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
     .read = read_state,
     .serve = serve_read,
 };

@@ -2,6 +2,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/protocol_limits.h"
 #include "server/admission/field_validation.h"
+#include "server/admission/reply_size.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 #include "state/namespace/listing.h"
@@ -40,6 +41,10 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return co_await serve_read(leader, call);
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& /*state*/) {
+  return std::min(request.list_wide_directory().limit(), kMaxListingPageSize) * kTypicalEntrySize;
+}
+
 }  // namespace
 
 constinit const Operation kListWideDirectoryOperation{
@@ -48,6 +53,7 @@ constinit const Operation kListWideDirectoryOperation{
     .slot_scope = SlotScope::kSlotList,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
     .read = read_state,
     .serve = serve_request,
 };

@@ -40,6 +40,7 @@ constinit const Operation kPrepareOperation{
     .size_class = SizeClass::kContent,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_steps,
     .apply = apply_request,
     .serve = serve_mutation,
 };

@@ -4,6 +4,7 @@
 
 #include "protocol/batch_limits.h"
 #include "server/admission/field_validation.h"
+#include "server/admission/reply_size.h"
 #include "server/service/operation_list.h"
 #include "server/service/record_reads.h"
 #include "server/service/serving.h"
@@ -132,6 +133,14 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return {};
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& /*state*/) {
+  const pb::ReadBatch& batch = request.read_batch();
+  const std::size_t record_count =
+      batch.names_size() + batch.inode_ids_size() +
+      (batch.listed_directory_ids().empty() ? 0 : 2 * batch.max_listed_entry_count());
+  return record_count * kTypicalEntrySize;
+}
+
 }  // namespace
 
 constinit const Operation kReadBatchOperation{
@@ -140,6 +149,7 @@ constinit const Operation kReadBatchOperation{
     .slot_scope = SlotScope::kSlotList,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
     .serve = serve_request,
 };
 

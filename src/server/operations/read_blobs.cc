@@ -22,6 +22,12 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
     reads.keys.push_back(make_blob_key(range.slot(), range.blob_id()));
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& /*state*/) {
+  std::size_t byte_count = 0;
+  for (const pb::BlobRange& range : request.read_blobs().ranges()) byte_count += range.length();
+  return byte_count;
+}
+
 }  // namespace
 
 constinit const Operation kReadBlobsOperation{
@@ -30,6 +36,7 @@ constinit const Operation kReadBlobsOperation{
     .slot_scope = SlotScope::kSet,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
 };
 
 }  // namespace shoal

@@ -1,8 +1,10 @@
 // Returns a range of a chunk, or the blobs that hold it.
+#include "rpc/admission_signal.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/record_reads.h"
 #include "server/service/serving.h"
+#include "state/namespace/file_data.h"
 
 namespace shoal {
 namespace {
@@ -53,6 +55,25 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return status;
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& state) {
+  const pb::ReadChunk& read = request.read_chunk();
+  SHOAL_ASSIGN(const std::optional<pb::Chunk> chunk, find_chunk(state, read.inode_id(), read.chunk_index()));
+  std::size_t byte_count = 0;
+  if (!chunk) return byte_count;
+  for (const pb::Extent& extent : chunk->extents()) {
+    const std::uint32_t begin = std::max(extent.offset(), read.offset());
+    const std::uint32_t end = std::min(extent.offset() + extent.length(), read.offset() + read.length());
+    if (begin < end) byte_count += end - begin;
+  }
+  return read.returns_blob_ranges() && byte_count >= read.min_referenced_bytes() ? 0 : byte_count;
+}
+
+bool has_small_reply(const pb::SetRequest& request) {
+  const pb::ReadChunk& read = request.read_chunk();
+  return read.length() <= kBaseWindowSize ||
+         (read.returns_blob_ranges() && read.min_referenced_bytes() <= kBaseWindowSize);
+}
+
 }  // namespace
 
 constinit const Operation kReadChunkOperation{
@@ -61,6 +82,8 @@ constinit const Operation kReadChunkOperation{
     .get_slot = get_request_slot,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
+    .has_small_reply = has_small_reply,
     .read = read_state,
     .serve = serve_request,
 };

@@ -1,6 +1,7 @@
 // Records in a file's inode that later chunks are about to be written.
 #include <algorithm>
 
+#include "protocol/stripes.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
@@ -8,6 +9,9 @@
 
 namespace shoal {
 namespace {
+
+// What a new range adds to the inode and its block map.
+constexpr std::int64_t kReservedRangeBytes = 64;
 
 Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.reserve_chunks().inode_id()); }
 
@@ -40,6 +44,22 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   return run_mutation(leader, call, propose_mutation, Urgency::kStreaming);
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  const pb::ReserveChunks& reservation = request.reserve_chunks();
+  if (reservation.has_previous_epoch() || reservation.continues_hole()) {
+    cost.space_class = SpaceClass::kCompletion;
+  } else if (reservation.purpose() == pb::ReserveChunks::PURPOSE_HOLE) {
+    // It may cover little of its first and its last chunk.
+    cost.space_class = classify_hole(context.state, reservation.inode_id(),
+                                     get_chunk_start(reservation.begin_index()) + kChunkSize,
+                                     get_chunk_start(std::max(reservation.end_index(), 1U) - 1));
+  } else if (request.is_writeback()) {
+    cost.space_class = SpaceClass::kWriteback;
+  } else {
+    cost.growth_bytes = kReservedRangeBytes;
+  }
+}
+
 }  // namespace
 
 constinit const Operation kReserveChunksOperation{
@@ -49,6 +69,7 @@ constinit const Operation kReserveChunksOperation{
     .needs_retry_id = true,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

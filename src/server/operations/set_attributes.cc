@@ -1,4 +1,5 @@
 // Changes an inode's permissions, owner, size or times.
+#include "protocol/stripes.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
@@ -41,6 +42,17 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
   return set_attributes(context.state, request.set_attributes(), context.outcome);
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  const pb::SetAttributes& changes = request.set_attributes();
+  if (!changes.access_acl().empty() || !changes.default_acl().empty())
+    return classify_as_new_data(request, context, cost);
+  if (!changes.has_size()) return;
+  const Result<pb::Inode> inode = get_inode(context.state, changes.inode_id());
+  if (!inode) return;
+  const std::uint64_t stored_size = get_stored_size(inode->attributes());
+  cost.space_class = classify_shrinking(*inode, stored_size - std::min(stored_size, changes.size()));
+}
+
 }  // namespace
 
 constinit const Operation kSetAttributesOperation{
@@ -51,6 +63,7 @@ constinit const Operation kSetAttributesOperation{
     .needs_retry_id = true,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_mutation,
 };

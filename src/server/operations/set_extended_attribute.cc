@@ -27,6 +27,20 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
   return set_extended_attribute(context.state, request.set_extended_attribute());
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  const pb::SetExtendedAttribute& change = request.set_extended_attribute();
+  if (change.has_value()) return classify_as_new_data(request, context, cost);
+  const Result<pb::Inode> inode = get_inode(context.state, change.inode_id());
+  if (!inode) return;
+  const auto& attributes = inode->extended_attributes();
+  const auto attribute = std::ranges::find(attributes, change.name(), &pb::ExtendedAttribute::name);
+  if (attribute == attributes.end()) return;
+  const std::size_t freed_size = attribute->ByteSizeLong();
+  cost.record_bytes -= static_cast<std::int64_t>(freed_size);
+  // Only a compaction of the whole index frees the attribute, and that may not fit.
+  cost.space_class = SpaceClass::kPartialRemoval;
+}
+
 }  // namespace
 
 constinit const Operation kSetExtendedAttributeOperation{
@@ -36,6 +50,7 @@ constinit const Operation kSetExtendedAttributeOperation{
     .needs_retry_id = true,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_mutation,
 };

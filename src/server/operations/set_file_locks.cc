@@ -46,12 +46,18 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   // Waking reads the records of all holders, so doing that for each holder's renewal takes quadratic time.
   const bool changes_locks = !is_renewal(leader.context.state, change, session_id);
   SHOAL_CO_TRY(co_await serve_mutation(leader, call));
+  if (call.reply.get_code() == ErrorCode::kNoSpace)
+    co_return make_error(ErrorCode::kTooManyLocks, "no space for a lock on inode {}", change.inode_id());
   if (change.has_acquired() && call.reply.get_status())
     leader.lock_queues.remove_waiter(change.inode_id(), session_id, change.acquired());
   if (!changes_locks) co_return {};
   leader.lock_queues.wake_waiters(change.inode_id());
   leader.lock_holders.wake_polls(session_id, change.inode_id());
   co_return {};
+}
+
+void classify_space(const pb::SetRequest& request, const SpaceContext& /*context*/, SpaceCost& cost) {
+  if (!request.set_file_locks().has_acquired()) cost.space_class = SpaceClass::kCompletion;
 }
 
 }  // namespace
@@ -64,6 +70,7 @@ constinit const Operation kSetFileLocksOperation{
     .needs_retry_id = true,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

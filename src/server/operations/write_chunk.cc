@@ -39,6 +39,13 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return {};
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  if (!context.payloads.empty())
+    return classify_write(request, request.write_chunk().offset(), context, cost);
+  // A part of a hole that the inode's set has admitted.
+  cost.space_class = SpaceClass::kCompletion;
+}
+
 }  // namespace
 
 constinit const Operation kWriteChunkOperation{
@@ -49,6 +56,7 @@ constinit const Operation kWriteChunkOperation{
     .size_class = SizeClass::kContent,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

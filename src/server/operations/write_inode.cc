@@ -39,6 +39,18 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
       call.request.write_inode().has_data_epoch() ? Urgency::kStreaming : Urgency::kImmediate);
 }
 
+void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {
+  const pb::WriteInode& write = request.write_inode();
+  if (!context.payloads.empty()) {
+    classify_write(request, write.offset(), context, cost);
+  } else if (write.has_data_epoch()) {
+    cost.space_class = SpaceClass::kCompletion;
+  } else {
+    cost.space_class =
+        classify_hole(context.state, write.inode_id(), write.offset(), write.offset() + write.hole_length());
+  }
+}
+
 }  // namespace
 
 constinit const Operation kWriteInodeOperation{
@@ -49,6 +61,7 @@ constinit const Operation kWriteInodeOperation{
     .size_class = SizeClass::kContent,
     .validate = validate_fields,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

@@ -63,6 +63,13 @@ Task<> LeaderContext::wait_until_unfenced() {
 Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vector<Bytes> payloads,
                                              Urgency urgency) {
   if (!is_ownership_verified() && depends_on_ownership(command)) co_await wait_for_verified_ownership();
+  std::optional<SpaceBudget::Reservation> reservation;
+  if (const StorageSpace space = log.get_space(); !space_budget.has_ample_space(space, 0)) {
+    const SpaceCost cost = estimate_space_cost(command, {state, payloads});
+    if (!space_budget.find_shortage(cost, space, loop.now()).is_empty())
+      co_return make_reply(ErrorCode::kNoSpace).response;
+    reservation = space_budget.reserve_space(cost, loop.now());
+  }
   pb::SetResponse response;
   take_response(co_await start_proposal(command, std::move(payloads), urgency), response);
   co_return response;

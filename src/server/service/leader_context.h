@@ -9,6 +9,7 @@
 #include "routing/retry_id_allocator.h"
 #include "routing/router.h"
 #include "server/admission/request_deadlines.h"
+#include "server/admission/space_budget.h"
 #include "server/service/set_state_machine.h"
 
 namespace shoal {
@@ -52,6 +53,7 @@ struct LeaderContext {
   Router router;
   Notifier command_applied;
   RequestDeadlines deadlines{loop};
+  SpaceBudget space_budget;
   RetryIdAllocator retry_ids{loop.generate_random()};
   // By source: the slots that this set has taken over, and the time of the source's last batch for them.
   std::map<SetId, std::pair<SlotSet, MonotonicTime>> source_contacts;

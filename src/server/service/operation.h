@@ -8,6 +8,7 @@
 
 #include "base/runtime/task.h"
 #include "rpc/transport.h"
+#include "server/admission/space_cost.h"
 #include "state/migration/move_state.h"
 #include "state/namespace/inode_counting_store.h"
 #include "state/namespace/read_set.h"
@@ -98,6 +99,14 @@ struct Operation {
 
   // Adds what `read` or `apply` reads. It must not read the Store.
   void (*add_reads)(const pb::SetRequest&, const SetState&, ReadSet&) = nullptr;
+  // Adjusts the cost of the request's log entry, on a set that is short of space. Its class starts as
+  // kNewData with a payload, as kRewrite with needs_retry_id, and otherwise as kCompletion.
+  void (*classify_space)(const pb::SetRequest&, const SpaceContext&, SpaceCost&) = nullptr;
+  // Returns the bytes of file content that the reply would have now, or an estimate for a listing, so that it
+  // can be admitted before its content is read.
+  Result<std::size_t> (*estimate_reply_size)(const pb::SetRequest&, SetState&) = nullptr;
+  // True if the reply needs no admission whatever the state, although the operation has estimate_reply_size.
+  bool (*has_small_reply)(const pb::SetRequest&) = nullptr;
   // Answers from the state, without changing or suspending.
   Status (*read)(const pb::SetRequest&, const ReadContext&) = nullptr;
   // Changes the state on every replica. It must be deterministic, and keep its effect for old command
@@ -112,6 +121,8 @@ struct Operation {
 // Work that only a leader proposes, and that therefore has no roles and no validation.
 struct MaintenanceOperation {
   pb::SetCommand::MaintenanceCase operation_case = pb::SetCommand::MAINTENANCE_NOT_SET;
+  // With another class, LeaderContext::propose can fail with kNoSpace.
+  SpaceClass space_class = SpaceClass::kCompletion;
   void (*add_reads)(const pb::SetCommand&, ReadSet&) = nullptr;
   Status (*apply)(const pb::SetCommand&, const ApplyContext&) = nullptr;
 };

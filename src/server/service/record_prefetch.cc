@@ -21,18 +21,6 @@ std::size_t get_scan_limit(const pb::SetRequest& request) {
   return request.has_describe_directory_share() ? kShortScanKeyCount : 0;
 }
 
-std::vector<std::string> list_inode_keys(SetState& state, const std::vector<std::string>& keys) {
-  std::vector<std::string> inode_keys;
-  for (const std::string& key : keys) {
-    if (get_table(key) != Table::kNarrowEntry && get_table(key) != Table::kWideEntry) continue;
-    const Result<std::optional<pb::Entry>> result = get_record<pb::Entry>(state.store, key);
-    if (!result) break;
-    if (const std::optional<pb::Entry>& entry = *result; entry && state.owns(get_slot(entry->inode_id())))
-      inode_keys.push_back(make_inode_key(entry->inode_id()));
-  }
-  return inode_keys;
-}
-
 std::vector<std::string> list_blob_keys(SetState& state, const pb::SetRequest& request) {
   std::vector<std::string> blob_keys;
   for (const pb::BlobRange& range : request.read_blobs().ranges())
@@ -49,6 +37,18 @@ std::vector<std::string> list_blob_keys(SetState& state, const pb::SetRequest& r
 }
 
 }  // namespace
+
+std::vector<std::string> list_inode_keys(SetState& state, const std::vector<std::string>& keys) {
+  std::vector<std::string> inode_keys;
+  for (const std::string& key : keys) {
+    if (get_table(key) != Table::kNarrowEntry && get_table(key) != Table::kWideEntry) continue;
+    const Result<std::optional<pb::Entry>> result = get_record<pb::Entry>(state.store, key);
+    if (!result) break;
+    if (const std::optional<pb::Entry>& entry = *result; entry && state.owns(get_slot(entry->inode_id())))
+      inode_keys.push_back(make_inode_key(entry->inode_id()));
+  }
+  return inode_keys;
+}
 
 Task<> prefetch_records(SetState& state, const pb::SetRequest& request) {
   const ReadSet reads = get_read_set(state, request);

@@ -8,6 +8,9 @@
 
 namespace shoal {
 
+// Returns the keys of this set's inodes that the entries among `keys` name.
+std::vector<std::string> list_inode_keys(SetState& state, const std::vector<std::string>& keys);
+
 // `request` is valid. A failed read is left for the request itself to meet.
 Task<> prefetch_records(SetState& state, const pb::SetRequest& request);
 // For the ranges that `request` scans, which may occupy a read thread for milliseconds.

@@ -32,7 +32,7 @@ Result<pb::VolumeUsage> UsageReporter::get_own_usage() const {
   usage.set_usable_bytes(std::max<std::int64_t>(space.usable_bytes, 0));
   SHOAL_ASSIGN(const pb::InodeCount inode_count, get_inode_count(context_.state.store));
   usage.set_inode_count(inode_count.count());
-  const FileSpace pending = closed_files_.estimate_pending_space().total;
+  const FileSpace pending = closed_files_.estimate_pending_space();
   usage.set_pending_bytes(pending.first_chunk_bytes + pending.striped_bytes);
   usage.set_pending_striped_bytes(pending.striped_bytes);
   return usage;

@@ -1,13 +1,15 @@
 """Stores to the holes of a mapped file on a full set must either raise SIGBUS or be saved.
 
-If they are lost, msync must report ENOSPC. With --control, the set is not filled.
+If they are lost, msync must report ENOSPC. With --leased, a page fault precedes the filling of the set.
+With --control, the set is not filled.
 """
-# Properties: seconds=15 timeout=170
+# Properties: seconds=15 timeout=170 variant=leased
 import mmap
 import os
 import signal
+import sys
 
-from harness import IS_CONTROL, MIB, LocalCluster, get_call_result, run_test
+from harness import IS_CONTROL, MIB, LocalCluster, get_call_result, require, run_test
 from harness.full_set import fill_set
 
 SIZE = 8 * MIB  # Exceeds the reserve.
@@ -19,6 +21,8 @@ def check_stores():
     descriptor = os.open(mount.path + "/file", os.O_CREAT | os.O_RDWR)
     os.ftruncate(descriptor, SIZE)
     mapping, content = mmap.mmap(descriptor, SIZE), os.urandom(SIZE)
+    if "--leased" in sys.argv:
+        require(mapping[0] == 0, "a hole is not zero")
     if not IS_CONTROL:
         fill_set(client)
     if (process_id := os.fork()) == 0:

@@ -1,0 +1,21 @@
+# Verdicts on the known issues of a full set
+
+Each test under "Fixed" fails on 69df01d7. `space-admission.md` has the design.
+
+| Row | Test | Verdict | Evidence |
+|---|---|---|---|
+| Writes after the removal of an open file take the writebacks' part | `caches/unlinked-file-takes-writeback-reserve` | Fixed | The advance is deleted |
+| The log for a dead member takes it | `caches/mapped-stores-exhaust-reserve.degraded` | Fixed | The leader drops that log first |
+| Overwrites take the part for holes | `caches/overwrites-take-reserve-of-holes` | Fixed | Growth has its own counter |
+| Stores to holes, first fault on a full set | `caches/full-set-loses-stores-to-holes` | Turned into a clear error | `SIGBUS` before any store |
+| Another program has taken the part before the first fault | `caches/other-program-takes-writeback-reserve` | Turned into a clear error | The same |
+| Both, if the first fault came earlier or only a later chunk's set is full. Overwrites during a rebuild | `caches/full-set-loses-stores-to-holes.leased` | Open | `fuse_page_mkwrite` sends no request, so the mount cannot refuse a store. It could reserve space for each page that it fills, with replicated reservations on every chunk's set. That is not built |
+| Locks, holes, open files and directories use up the reserve | `storage/holes-stop-full-set.leases`, `SpaceCostTest` | Turned into a clear error | Every entry is charged its read set, and followers report their free space. Only page leases have a fault test. Completions, such as lock renewals and the times of wide directories, are charged but not limited |
+| A hung member causes `ENOSPC` after a truncation or a failover | `storage/truncated-file-gives-enospc` and `.failover` | Fixed | A change that fits on the leader waits |
+| `ENOSPC` ends a `shoal_pwrite` that has written a part | `storage/refused-write-changes-content.library` | No bug | `shoal.h` says that any part may have been written after a failure, and no promise covers a failed write. `shoal_pwrite_ordered` has the mount's behaviour |
+| The same for an asynchronous direct write, or a stalled write across the end | None | Open | Not attempted; see `bug-refused-write-changes-content.md` |
+| Another program exhausts the ballast | `storage/other-program-exhausts-ballast` | Open | A `chmod` is now refused before it needs the ballast, but the test still fails. From reading, entries that are admitted before the next measurement suffice. A ballast of whole log segments that are renamed, not released, might end the race for the log, but not for the index |
+| A rename to a longer name gives `ENOSPC` | `storage/full-set-refuses-renames` | No bug | `rename(2)` lists `ENOSPC` for a device without room for the new entry, and no finite reserve holds all names. The test and the row stay as a limit |
+| The unlink of one of several links gives `ENOSPC` | `storage/full-set-refuses-renames.unlink` | Open | It copies 50 KB and frees nothing, with under 1 MiB free. Attributes with keys of their own would avoid it |
+| `msync` takes a second on a full set | None | Open | A delay, not attempted |
+| The wait for space restarts for each MiB of a `splice` | `storage/splice-restarts-wait-for-space` and `.io-uring` | Open | A delay of a call that makes progress. The mount would have to recognize the parts of one such call. Not attempted |
