@@ -57,6 +57,7 @@ void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   if (nodes_.find_state(node_id) != nullptr) return;
   files_.forget_inode(node_id);
   accesses_.forget_node(node_id);
+  mover_.forget_node(node_id);
 }
 
 Task<> FileSystem::revoke_writable_pages() {

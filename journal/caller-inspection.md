@@ -1,0 +1,65 @@
+# What /proc may decide about names and permissions
+
+## Problem
+
+The mount reads its callers' system calls from `/proc`. Where that failed, several sites took the cheap answer, which was wrong: five expected failures showed it.
+The rule is now that `/proc` chooses between two right answers, or between a right answer and an error. `scripts/lint.sh` keeps its readers in `src/mount/procfs`.
+
+## The sites outside the content path
+
+| Site | Answer for a decoded call | Answer for an unknown call | State |
+|---|---|---|---|
+| `may_be_stat_target` | A permission check gets the home's times | Exact times, also for `io_uring` and a target on another file system | Changed |
+| `find_attributes_for_check` | A permission check gets the last attributes | A fetch | Right |
+| `check_unmapped_member` | Succeeds if the call cannot use the withheld right | `EACCES` | New |
+| `remove_unmapped_entries` | A check gets a stricter ACL | `EINVAL` | Right |
+| `is_calling_fstat` | `fstat` needs no installed permissions | `ESTALE` | Right |
+| `set_attributes`, without fields | `chown` clears setuid | The owner's or root's call clears it, as the write would that sends the same request | Changed |
+| `check_walk_to_parent` | A call on a descriptor succeeds | `ESTALE` | Right |
+| `fetch_attributes` | A longer wait, or a rename skips the move | `ESTALE` after a short wait | Right |
+| `add_directory` | A temporary node for the changed name, or for a repeated call | The kernel moves the dentry, or gives `ESTALE` | Narrowed |
+| `yield_to_move`, `RestartDetector` | A pause | A shorter one | Only delays |
+| `look_up_name`, of a lost inode | A removal proceeds | `EIO` | Right |
+| `find_creating_call` | MKNOD, with `O_EXCL` from the call | CREATE, or `ESTALE` and a new lookup | Right |
+| `LinkCountGuard` | Only `link` refreshes the count | Every lookup does | Right |
+| `has_visible_mounts` | A scan decides on `EINTR` | `EINTR` | Right for the caller. The scan misses a namespace without a process |
+| `has_fatal_signal`, `has_capabilities_over` | An early reply; the kernel's check stands | The call waits; the mount checks again | Right |
+
+These still break the rule:
+
+| Site | Unknown call | Why it stays |
+|---|---|---|
+| `update_directory_path` | `fchdir` accepts a path that was verified in the last 15 s, so `getcwd` can be old | The exact path makes every relative call depend on the sets of all ancestors, and `getcwd` without `fchdir` is as old |
+| `check_squashed_call` | `access` and `chdir` of a squashed root succeed. Later calls are checked | A refusal would fail root's `stat` of every private inode |
+| `make_caller` | Where the mount repeats a check, an invisible uid 0 has capabilities, and under root squash the kernel's check of groups stands | A refusal would take root's and the groups' rights from every such caller |
+| `set_attributes` | Another user's `chown` without ids of a setuid file changes nothing, but gives no `EPERM` | An error would fail that user's permitted writes |
+
+## Directory times
+
+A caller outside the mount's PID namespace, in a directory of 2,100 files on 12 servers. Medians of 200 calls in ms, three alternating runs, at a load average near 100:
+
+| Call | 69df01d7 | Exact times |
+|---|---|---|
+| `stat` of a file in it | 0.06, 0.05, 0.06 | 0.48, 0.35, 0.44 |
+| Create, write and rename | 2.8, 2.4, 2.1 | 8.4, 9.5, 9.3 |
+| The same for a traced caller | 2.5, 2.4, 2.5 | 3.6, 3.1, 1.6 |
+
+Concurrent walks then got a shared fetch (`DirectoryTimeFetcher`), which bounds a mount's load on the sets. Its gain was not measured.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Report the current time while a set is down | An unchanged directory would appear changed, and lose a time that `utimensat` set |
+| Answer `ECHILD` or `ESTALE`, which a walk repeats and `fstat` does not | A repetition looks like the application's next call |
+| Infer a permission check from the preceding LOOKUP | `fstat` can follow any request |
+
+A lease on each set's share of the times would remove the requests for a quiet directory.
+
+## `int $0x80`
+
+Only the instruction shows the ABI, and reading it can wait for a page of the mount, so it needs another thread. `find_native_call` skips that for the frequent calls,
+whose 32-bit counterparts resolve no path or are permission checks too. A publish makes only such calls.
+`/proc/ID/stack` names the ABI, but needs `CAP_SYS_ADMIN`. The width of the arguments proves nothing, because the kernel ignores their upper halves.
+
+## Unmapped groups
+
+A synthetic ACL for each caller would let the kernel check `.` and `..`. But the kernel reads no ACL if the group's bits are 0, as in mode 0705.

@@ -1,0 +1,24 @@
+# Verdicts on the known issues of names, directories and permissions
+
+A model wrote these. No second reader has yet tried to refute "no fix is possible". The fixes are in [caller-inspection.md](caller-inspection.md) and [reply-proofs.md](reply-proofs.md).
+
+| Row | Test | Verdict | Evidence |
+|---|---|---|---|
+| Old times of a wide directory | `untraceable-caller-sees-old-directory-mtime` | Fixed | It passes without a marker, also on overlayfs. `io_uring` has no test |
+| An unmapped group in `access` | `untraceable-access-ignores-unmapped-group` | Fixed | It passes without a marker |
+| An unmapped group in `.` and `..` | `dot-ignores-unmapped-group` | Fixed | Likewise |
+| `int $0x80` | `32-bit-open-ignores-remote-chmod.int80` | A clear error | Likewise |
+| A stalled rename | `stalled-hidden-rename-keeps-old-parent` | Fixed | Likewise |
+| `mkdir` of a moved directory | `mkdir-through-temporary-node-gives-estale` | Fixed | Likewise. Lock contention can still give `ESTALE` |
+| `inotify` in a moved directory | `creation-misses-inotify` | Fixed in part | Likewise. Open for a repeated call, and for a name that equals its directory's: both still get a temporary node |
+| A directory's lock | `directory-lock-has-two-holders` | No fix is possible | `fuse_dir_operations` has no `flock` or `lock`, so the `flock` system call and `vfs_lock_file` grant the lock without a request. One and two lockers send the same OPENDIRs as two listings |
+| `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify`. No fix is possible for the rest | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
+| `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
+| `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
+| `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
+| A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | Open | `EINTR` for every moved directory that is in use would end it, but would fail ordinary polling of an old name |
+| The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | Open, as a clear error | The calls give `ESTALE`. Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
+| A locked old parent | `locked-parent-delays-move`, `.hidden-caller` | No fix is possible for `..`; a clear error otherwise | `__d_unalias` gives `ESTALE` unless it gets the old parent's lock, and `..` follows the dentry. A temporary node for an unknown call could become a working directory |
+| A new owner's `fchmod` | `descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` before any request. A `chown` could wait until each mount with an open handle has refreshed the owner |
+| The same without a path | `.unmounted` | Open, as a clear error | No proof exists for a caller without an id. The error no longer ends after 2 s |
+| `link` gives `ENOENT` or stalls; `getfacl` gives `EINVAL` | `link-*`, `unmapped-acl-entry-gives-einval.getfacl` | Open | Not attempted again |
