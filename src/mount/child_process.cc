@@ -5,6 +5,8 @@
 
 #include <string>
 
+#include "mount/procfs/mount_point.h"
+
 namespace shoal {
 
 int spawn_child_process(std::string_view process_name, const std::array<int, 3>& descriptors,
@@ -14,6 +16,8 @@ int spawn_child_process(std::string_view process_name, const std::array<int, 3>&
   int descriptor_count = 0;
   for (const int descriptor : descriptors)
     ::posix_spawn_file_actions_adddup2(&actions, descriptor, descriptor_count++);
+  if (const int mount_namespace = hold_mount_namespace(); mount_namespace >= 0)
+    ::posix_spawn_file_actions_adddup2(&actions, mount_namespace, descriptor_count++);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_count);
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
   // Job control must not stop it together with the mount.

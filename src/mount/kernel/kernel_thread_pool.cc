@@ -32,15 +32,15 @@ constexpr Duration kReservationTimeout = 500ms;
 
 using Clock = std::chrono::steady_clock;
 
-// Returns false if the thread still shares the process's descriptor table.
-bool close_other_descriptors(int first_kept, int second_kept) {
-  const auto [lower, upper] = std::minmax(first_kept, second_kept);
-  if (::close_range(upper + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return false;
-  ::close_range(lower + 1, upper - 1, 0);
-  ::close_range(STDERR_FILENO + 1, lower - 1, 0);
+void close_other_descriptors(const std::set<int>& kept_descriptors) {
+  if (::close_range(*kept_descriptors.rbegin() + 1, ~0U, CLOSE_RANGE_UNSHARE) != 0) return;
+  int first_closed = STDERR_FILENO + 1;
+  for (const int kept : kept_descriptors) {
+    if (kept > first_closed) ::close_range(first_closed, kept - 1, 0);
+    first_closed = std::max(first_closed, kept + 1);
+  }
   const FileDescriptor null_device(::open("/dev/null", O_RDWR | O_CLOEXEC));
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) ::dup2(null_device.get(), stream);
-  return true;
 }
 
 }  // namespace
@@ -53,7 +53,7 @@ struct KernelThreadPool::SharedState {
 
   void run_thread() {
     ::pthread_setname_np(::pthread_self(), "kernel-caller");
-    if (close_other_descriptors(device, event.get())) hold_mount_namespace();
+    close_other_descriptors({device, mount_namespace, event.get()});
     std::unique_lock lock(mutex);
     --starting_count;
     ++idle_count;
@@ -135,6 +135,7 @@ struct KernelThreadPool::SharedState {
   }
 
   int device = -1;
+  int mount_namespace = -1;
   FileDescriptor event;  // Wakes the loop, which runs the callbacks and starts threads.
   std::mutex mutex;
   std::condition_variable changed;
@@ -165,6 +166,7 @@ KernelThreadPool::~KernelThreadPool() {
 
 Status KernelThreadPool::attach_device(int device) {
   state_->device = device;
+  state_->mount_namespace = hold_mount_namespace();
   state_->event = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
   if (!state_->event) return make_system_error(errno, "creating an eventfd");
   event_watch_ = loop_.watch_descriptor(state_->event.get(), [this] { run_callbacks(); });

@@ -85,7 +85,10 @@ FileDescriptor open_mount_root(const MountPoint& mount_point) {
   return {};
 }
 
-void hold_mount_namespace() { std::ignore = ::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC); }
+int hold_mount_namespace() {
+  static const int descriptor = ::open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC);
+  return descriptor;
+}
 
 std::vector<MountRecord> MountTableMonitor::list_mounts_if_changed(dev_t device) {
   pollfd change = {.fd = mount_table_.get(), .events = POLLPRI};

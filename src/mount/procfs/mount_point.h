@@ -44,10 +44,11 @@ FileDescriptor open_mount_table();
 // Blocks. Opens the mount's root with O_PATH. Fails with ENODEV if no path leads to it.
 FileDescriptor open_mount_root(const MountPoint& mount_point);
 
-// Adds a descriptor of the mount namespace to the calling thread's descriptor table, and never closes it.
-// Every table with the FUSE device needs one. Otherwise the last thread of a namespace, when it is killed,
-// unmounts before it closes the device, and waits forever for the reply to the DESTROY of a fuseblk mount.
-void hold_mount_namespace();
+// Returns a descriptor of the process's mount namespace. The first call opens it, and it is never closed.
+// Every descriptor table with the FUSE device must inherit it. Otherwise the last thread of a namespace, when
+// it is killed, unmounts before it closes the device, and waits forever for the reply to the DESTROY of
+// fuseblk.
+int hold_mount_namespace();
 
 class MountTableMonitor {
  public:
