@@ -28,6 +28,12 @@ No end-to-end rate was measured.
 A lock around each step would have made the event loop wait for RocksDB's write stalls. A reader instead compares its key with the cursor before and
 after the read, and repeats the rare racing read on a snapshot. Digests and checkpoints have only values, so members at different stages agree.
 
+**Log entries.** With record checksums alone, `diverged-leader-serves-reads` still failed once in a few runs under load. The leader had sent its
+flipped copy of the entry to the third member before it stopped, which left the other two disputed. `flipped-log-entry-is-replicated` forces that.
+An entry now gets a checksum when it is proposed. It is verified when the entry is sent, received, written and applied: five hashes on a leader and three
+on a follower, or about 1 µs on the leader for a file of 4 KiB, extrapolated from the table. Payloads of 64 KiB and more are left out. Even one hash would add about
+40 µs for each MiB to the event loop's 54 to 61 µs.
+
 **A leader in the minority.** It stops serving once no quorum shares its write checksums. Stepping down would cancel its comparison, and
 three different states would then pass the leadership around without ever being found disputed. The cost is one index scan without service.
 

@@ -5,8 +5,8 @@
 | A disk zeroes part of its last log write | `damaged-last-frame-confirmed.zeroed`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Turned into a clear error | The first two lost a file before. The command now names the invalid write and refuses. With consent, the absent member saves the change |
 | A restored disk is confirmed | `restored-disk-confirmed` | No fix is possible | Histories 1 and 2 below. The command needs consent, ids are skipped, and the absent member saves what its log has |
 | A virtual machine is restored with its memory | None | No fix is possible | Histories 3 and 4 below |
-| A leader's state differs: a record's value, a buffered key, cached content | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name` | Fixed | They gave a wrong attribute, wrong content and `ENOENT` before |
-| A leader's state differs: other memory | None | Open | A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
+| A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
+| A leader's state differs: other memory | None | Open | A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a bulk payload of a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
 | ext4 without a journal | `unjournaled-ext4-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
 
 A set has the members A, B and C. B receives nothing after time T.

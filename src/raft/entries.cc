@@ -20,6 +20,7 @@ Status validate_command(const LogEntry& entry) {
 void encode_entry(const LogEntry& entry, wire::Append& append, std::vector<Bytes>& payloads) {
   append.add_terms(entry.term);
   append.add_kinds(entry.kind);
+  append.add_checksums(verify_entry_checksum(entry));
   append.add_payload_counts(static_cast<std::uint32_t>(entry.payloads.size()));
   payloads.push_back(entry.command);
   payloads.insert(payloads.end(), entry.payloads.begin(), entry.payloads.end());
@@ -29,7 +30,7 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
                                                     Term leader_term) {
   const int entry_count = append.terms_size();
   if (append.kinds_size() != entry_count || append.payload_counts_size() != entry_count ||
-      std::cmp_greater(entry_count, payloads.size())) {
+      append.checksums_size() != entry_count || std::cmp_greater(entry_count, payloads.size())) {
     return make_error(ErrorCode::kInvalidArgument, "inconsistent Append: entry_count={}", entry_count);
   }
   std::vector<LogEntryPointer> entries;
@@ -52,6 +53,9 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
     entry->command = *next_payload++;
     entry->payloads.assign(next_payload, next_payload + payload_count);
     next_payload += payload_count;
+    entry->checksum = compute_entry_checksum(*entry);
+    if (entry->checksum != append.checksums(position))
+      return make_error(ErrorCode::kInvalidArgument, "entry checksum mismatch: index={}", entry->index);
     SHOAL_TRY(validate_command(*entry));
     previous_term = entry->term;
     entries.push_back(std::move(entry));

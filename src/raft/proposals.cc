@@ -90,6 +90,7 @@ void Proposals::append_unconditionally(std::shared_ptr<LogEntry> entry) {
 LogIndex Proposals::append_entry(std::shared_ptr<LogEntry> entry) {
   const LogIndex index = entry->index = node_.engine.get_last_index() + 1;
   entry->term = node_.get_term();
+  entry->checksum = compute_entry_checksum(*entry);
   node_.engine.append(std::move(entry));
   return index;
 }

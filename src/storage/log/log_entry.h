@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/common/bytes.h"
@@ -18,6 +19,8 @@ struct LogEntry {
   std::uint8_t kind = 0;  // Opaque to the storage engine.
   Bytes command;
   std::vector<Bytes> payloads;
+  // Protects the entry while it is in memory. Absent in an entry that was just read from a verified frame.
+  std::optional<std::uint32_t> checksum;
 
   [[nodiscard]] std::uint64_t get_byte_count() const {
     std::uint64_t byte_count = command.size();
@@ -27,6 +30,12 @@ struct LogEntry {
 };
 
 using LogEntryPointer = std::shared_ptr<const LogEntry>;
+
+// Covers the command, and the payloads that are not bulk. Hashing those would double the event loop's work
+// for a stream (journal/record-checksums.md).
+std::uint32_t compute_entry_checksum(const LogEntry& entry);
+// Returns the checksum. Aborts if the entry has changed in memory, so that it is read again from a disk.
+std::uint32_t verify_entry_checksum(const LogEntry& entry);
 
 // Limits of one entry. Appending a larger one is a programming error.
 constexpr std::uint64_t kMaxLogEntryBytes = std::uint64_t{256} << 20U;

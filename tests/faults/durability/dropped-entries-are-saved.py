@@ -12,6 +12,7 @@ import time
 
 from harness import (
     Cluster,
+    count_read_results,
     make_content,
     publish_files,
     read_file,
@@ -51,6 +52,10 @@ def check_saved_file(cluster, node):
     output = run_shoal("dump-log", path, "--output-directory", output_directory).stdout
     if "dropped-file" not in output or CONTENT not in map(read_file, glob.glob(output_directory + "/*")):
         return f"dump-log lacks the file: {output}"
+    if cluster.run_admin("fsck", "--repair").returncode != 0:
+        return "the repair fails"
+    if (counts := count_read_results(cluster, ["/first", "/new"])) != {"intact": 2}:
+        return f"after the repair, the other files are {counts}"
     os.truncate(path, os.path.getsize(path) - 1)
     if run_shoal("dump-log", path, check=False).returncode != 1:
         return "dump-log accepts a truncated file"

@@ -102,6 +102,7 @@ TEST_F(ReplicationTest, MalformedMessagesAreRefused) {
   raft::wire::Envelope envelope = create_append();
   envelope.mutable_append()->add_terms(envelope.term());
   envelope.mutable_append()->add_kinds(0);
+  envelope.mutable_append()->add_checksums(0);
   envelope.mutable_append()->add_payload_counts(UINT32_MAX);
   EXPECT_FALSE(call_follower(transport, encode_message(envelope, {Bytes("command")})));
 }
