@@ -141,7 +141,8 @@ void Session::set_hint(const Location& location, const pb::Entry* entry) {
 void Session::handle_recall(const pb::Recall& recall) {
   if (recall.has_read_lease()) return leases.handle_recall(recall);
   if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
-  if (recall.has_changed_attributes()) return watches.handle_change(recall);
+  if (recall.has_changed_attributes() || recall.acknowledgement().has_page_permit())
+    return watches.handle_change(recall);
   if (recall.acknowledgement().short_lease_key() != 0) {
     short_leases.drop_lease(recall.acknowledgement().short_lease_key());
     return acknowledge_recall(recall);

@@ -90,6 +90,9 @@ add_rule_test(WaitOutEvictedCaches evicted-reader "a read of the evicted client"
 add_rule_test(WaitOutPreviousLeases cut-off-reader "${unexplained} (resolve|lookup|getattr|read)")
 add_rule_test(WatchBeforeLeaseEnds leased-watchers "a watcher has an outdated size")
 add_rule_test(WaitOutPreviousWatches cut-off-watcher "a watcher has an outdated size")
+add_rule_test(RecallPagePermits loads-beside-writes "a load gave")
+add_rule_test(RecallInheritedPagePermits loads-beside-writes "a load gave")
+add_rule_test(RefusePermitDuringOpenWrite loads-beside-writes "a load gave")
 
 set(outdated "a reader saw an outdated mode")
 add_rule_test(ConfirmOwnerLeadership deposed-owner "${outdated}")

@@ -202,6 +202,128 @@ void run_cut_off_watcher(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A read-only mapping of one byte, whose loads send no request while the page is cached.
+class ModelMapping final : public FileCache {
+ public:
+  ModelMapping(const ClientConnection& connection, InodeId inode_id, std::uint64_t offset)
+      : client_(connection.client),
+        loop_(connection.machine.get_process().get_loop()),
+        inode_id_(inode_id),
+        offset_(offset),
+        file_(client_.open_file(inode_id)),
+        lease_(client_.get_page_lease(inode_id)) {}
+
+  static Task<Result<char>> load_byte(std::shared_ptr<ModelMapping> self) {
+    if (self->loop_.now() >= self->expiry_time_) self->page_.reset();
+    while (!self->page_) {
+      SHOAL_CO_TRY(co_await self->client_.get_watches().start_watch(self->inode_id_, self, {}));
+      SHOAL_CO_TRY(co_await self->fill_page());
+    }
+    co_return *self->page_;
+  }
+
+  // Only a recall or an expiry removes the page, so a load also detects a missing recall after the write.
+  void add_attributes(const Attributes& /*attributes*/) override {}
+  Task<> wait_until_applied() override { co_return; }
+  void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
+  void extend_watch(MonotonicTime expiry_time) override {
+    if (loop_.now() < std::exchange(expiry_time_, expiry_time)) return;
+    page_.reset();
+    ++expiry_count_;
+  }
+  Task<> remove_pages(PageRanges /*pages*/) override {
+    while (is_filling_) co_await sleep_for(loop_, 1ms);
+    page_.reset();
+  }
+
+ private:
+  Task<Status> fill_page() {
+    SHOAL_CO_ASSIGN(const PageLease::Pin pin,
+                    co_await lease_->pin_read_only_fill(get_pages(offset_, 1), /*needs_lease=*/false));
+    const std::uint64_t expiry_count = expiry_count_;
+    is_filling_ = true;
+    const Result<Bytes> content = co_await file_->read_pages(offset_, 1);
+    is_filling_ = false;
+    if (content && expiry_count == expiry_count_ && loop_.now() < expiry_time_) page_ = content->view()[0];
+    co_return to_status(content);
+  }
+
+  Client& client_;
+  EventLoop& loop_;
+  InodeId inode_id_;
+  std::uint64_t offset_;
+  std::unique_ptr<OpenFile> file_;
+  std::shared_ptr<PageLease> lease_;
+  MonotonicTime expiry_time_;
+  std::uint64_t expiry_count_ = 0;
+  std::optional<char> page_;
+  bool is_filling_ = false;
+};
+
+// One byte of a file, which a writer increments and several mappings load.
+struct MappedCounter {
+  InodeId inode_id = 0;
+  std::uint64_t offset = 0;
+  char greatest_seen_value = 0;
+  std::size_t finished_mapping_count = 0;
+};
+
+Task<> load_until_value(ClientConnection connection, MappedCounter& counter, char last_value) {
+  const auto mapping = std::make_shared<ModelMapping>(connection, counter.inode_id, counter.offset);
+  EventLoop& loop = connection.machine.get_process().get_loop();
+  for (char value = 0; value != last_value;) {
+    co_await sleep_for(loop, generate_jitter(loop, 10ms));
+    const char min_value = counter.greatest_seen_value;
+    const Result<char> loaded = co_await ModelMapping::load_byte(mapping);
+    if (loaded.code() == ErrorCode::kTimeout) continue;
+    value = expect_value(loaded, "load");
+    expect_true(value >= min_value, "a load gave {} after a read had given {}", int{value}, int{min_value});
+    counter.greatest_seen_value = std::max(counter.greatest_seen_value, value);
+  }
+  connection.client.get_watches().stop_watch(counter.inode_id);
+  ++counter.finished_mapping_count;
+}
+
+// No load is older than a completed load or write, while a mapping is cut off and the file's leader changes.
+// By the seed, the byte is in the first chunk or a later one, and the watches are short, long or leases.
+void run_loads_beside_writes(Simulation& simulation) {
+  constexpr char kLastValue = 60;
+  const std::uint64_t watch_type = simulation.get_seed() % 3;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 3), kNoWorkers);
+  const Location location = test_bed.find_name_on_set(kRootInodeId, 1);
+  MappedCounter counter{
+      .inode_id =
+          expect_value(simulation.run_task(test_bed.get_client().create(location, {})), "create").inode_id,
+      .offset = kPageOffsets[simulation.get_seed() / 4 % 2]};
+  write_content(test_bed, *test_bed.get_client().open_file(counter.inode_id), counter.offset, {'\0'});
+  const std::size_t mapping_count = watch_type == 2 ? 12 : 3;
+  std::vector<ClientConnection> connections;
+  while (connections.size() < mapping_count)
+    connections.push_back(test_bed.connect_client(fmt::format("mapper{}", connections.size())));
+  for (int round = 0; watch_type == 2 && round < 4; ++round) {
+    for (const ClientConnection& connection : connections)
+      expect_value(simulation.run_task(connection.client.get_attributes(counter.inode_id)), "get_attributes");
+    simulation.run_for(2s);
+  }
+  const ClientConnection writer = test_bed.connect_client("writer");
+  for (const ClientConnection& connection : connections)
+    connection.machine.get_process().spawn(load_until_value(connection, counter, kLastValue));
+  simulation.run_for(watch_type == 0 ? Duration(300ms) : Duration(5s));
+  const std::unique_ptr<OpenFile> file = writer.client.open_file(counter.inode_id);
+  for (char value = 1; value <= kLastValue; ++value) {
+    if (value == kLastValue / 3) {
+      simulation.run_for(200ms);
+      simulation.get_network().isolate("mapper0");
+      move_file_authority(test_bed, counter.inode_id);
+    }
+    write_content(test_bed, *file, counter.offset, {value});
+    counter.greatest_seen_value = value;
+    if (value == kLastValue / 2) simulation.get_network().heal();
+  }
+  expect_true(simulation.run_until([&] { return counter.finished_mapping_count == mapping_count; }, 2min),
+              "a mapping never loaded the last value");
+}
+
 // A popular file's owner gets no request for its open handles. They still see each change, and keep the file.
 void run_leased_watchers(Simulation& simulation) {
   constexpr std::size_t kWatcherCount = 12;
@@ -662,6 +784,7 @@ void run_concurrent_opens(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
                                    {"cut-off-watcher", run_cut_off_watcher},
+                                   {"loads-beside-writes", run_loads_beside_writes},
                                    {"leased-watchers", run_leased_watchers},
                                    {"deferred-watcher", run_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},

@@ -31,6 +31,7 @@ bool FileWatches::try_apply_lease(Watch& watch) {
   const MonotonicTime expiry_time = lease->get_expiry_time() - kSizeGracePeriod;
   if (expiry_time <= now + kWatchRequestMargin + 2 * kRenewalCheckPeriod) return false;
   const bool may_have_changed = watch.lease.lease.lock() != lease || now >= watch.get_expiry_time();
+  end_expired_permit(watch);
   watch.lease = {lease};
   watch.lease_expiry_time = expiry_time;
   watch.renewal_time = expiry_time - kWatchRequestMargin;

@@ -105,23 +105,29 @@ Task<> FileWatches::set_listed(std::shared_ptr<Watch> watch, bool is_listed) {
   if (reply.get_status()) watch->is_long = is_listed;
 }
 
-Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads_content) {
+Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads_content,
+                                        PageScope requested_scope) {
   const bool is_long = watch->is_long;
+  const std::uint64_t permit_sequence = watch->permit.sequence;
   pb::SetRequest request;
   request.mutable_read_chunk()->set_inode_id(watch->inode_id);
   request.mutable_read_chunk()->set_length(reads_content ? WatchOptions::kMaxContentSize : 0);
   request.set_session_id(session_.id);
   request.mutable_watch_interest()->set_is_long(is_long);
+  request.mutable_watch_interest()->set_requested_scope(requested_scope);
+  report_permit(*watch, request);
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
   const MonotonicTime send_time = reply.send_time;
   if (!reply.get_status()) {
-    watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
+    // The renewals continue while a permit request waits for a change.
+    if (requested_scope == pb::PagePermit::NO_PAGES)
+      watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
     co_return reply.get_status();
   }
   const pb::Attributes& attributes = reply.response.outcome().attributes();
   watch->is_long |= attributes.has_unlisted_watchers();
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
-  if (!cache) co_return {};
+  if (!cache || permit_sequence != watch->permit.sequence) co_return {};
   if (reads_content && attributes.size() <= WatchOptions::kMaxContentSize &&
       !attributes.has_writable_pages()) {
     cache->add_content(session_.import_attributes(attributes).version,
@@ -134,6 +140,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
 void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
                               const std::optional<Attributes>& attributes, MonotonicTime send_time,
                               bool is_long) {
+  end_expired_permit(*watch);
   // Long watches are due at multiples of their period, so that they share requests.
   constexpr Duration kLongPeriod = kLongWatchTerm / 2;
   watch->renewal_time = send_time + (is_long ? kLongPeriod - send_time.time_since_epoch() % kLongPeriod
@@ -165,7 +172,9 @@ Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batc
   request.mutable_watch_interest()->set_is_long(true);
   const auto add_inode = [](pb::SetRequest& owner_request, const std::shared_ptr<Watch>& watch) {
     owner_request.mutable_get_many_attributes()->add_inode_ids(watch->inode_id);
+    report_permit(*watch, owner_request);
   };
+  const std::uint64_t last_reported_sequence = last_permit_sequence_;
   const MonotonicTime send_time = session_.get_loop().now();
   const Result<std::vector<SetReply>> replies =
       co_await session_.router.call_item_owners(batch, request, add_inode);
@@ -178,7 +187,8 @@ Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batc
   for (const auto& [slot, watch] : batch) {
     const auto grant = granted.find(watch->inode_id);
     const bool is_acl_omitted = grant != granted.end() && grant->second.access_acl == kOmittedAcl;
-    if (grant == granted.end() || (is_acl_omitted && grant->second.version != watch->acl_version)) {
+    if (grant == granted.end() || watch->permit.sequence > last_reported_sequence ||
+        (is_acl_omitted && grant->second.version != watch->acl_version)) {
       tasks_.spawn(renew_watch(watch));
       continue;
     }
@@ -224,8 +234,10 @@ void FileWatches::handle_change(const pb::Recall& change) {
 
 Task<> FileWatches::apply_change(pb::Recall change) {
   const auto watch = watches_.find(change.inode_id());
-  if (const std::shared_ptr<FileCache> cache =
-          watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
+  if (change.acknowledgement().has_page_permit()) {
+    co_await release_permit(*change.mutable_acknowledgement()->mutable_page_permit());
+  } else if (const std::shared_ptr<FileCache> cache =
+                 watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
     change.mutable_acknowledgement()->clear_ended_grant_id();
     cache->add_attributes(session_.import_attributes(change.changed_attributes()));
     const bool is_applied = co_await cache->try_wait_until_applied();

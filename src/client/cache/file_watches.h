@@ -32,6 +32,8 @@ struct WatchOptions {
 
 class FileWatches {
  public:
+  using PageScope = pb::PagePermit::Scope;
+
   explicit FileWatches(Session& session);
 
   // From now on, the creation of a regular file also starts a watch, for start_watch to adopt.
@@ -47,6 +49,13 @@ class FileWatches {
   // that.
   void abandon_watches();
 
+  // A cache may start to read pages, or validate the ones that it has kept, only while this is true. A recall
+  // then calls FileCache::remove_pages.
+  [[nodiscard]] bool has_page_permit(InodeId inode_id, PageScope scope) const;
+  // Waits for the file's changes in progress. Call it between start_watch and stop_watch.
+  Task<Status> acquire_page_permit(InodeId inode_id, PageScope scope);
+
+  // For the recall of a page permit before a change, and the notification after it.
   void handle_change(const pb::Recall& change);
 
   // Returns the valid lease that can replace a watch of the file, or null. Such a file has a link.
@@ -54,6 +63,16 @@ class FileWatches {
 
  private:
   static constexpr Duration kRenewalCheckPeriod = kShortWatchTerm / 5;
+
+  struct Permit {
+    // A grant extends the watch only if its request had this number, so that its grantor knows the permit.
+    std::uint64_t sequence = 0;
+    PageScope reported_scope = pb::PagePermit::NO_PAGES;  // Covers the cache's pages, and the other two.
+    PageScope granted_scope = pb::PagePermit::NO_PAGES;
+    PageScope requested_scope = pb::PagePermit::NO_PAGES;  // A recall or expiry before the reply reduces it.
+    MonotonicTime grant_time;
+    std::weak_ptr<Notifier> request_finished;
+  };
 
   struct Watch {
     [[nodiscard]] MonotonicTime get_expiry_time() const { return std::max(expiry_time, lease_expiry_time); }
@@ -63,6 +82,7 @@ class FileWatches {
     MonotonicTime start_time;
     MonotonicTime renewal_time;
     MonotonicTime expiry_time;  // Of the owner's grant.
+    Permit permit;
     LeaseRef lease;
     MonotonicTime lease_expiry_time;  // The cache relies on `lease` until then.
     MonotonicTime lease_request_time = MonotonicTime::max();
@@ -80,9 +100,10 @@ class FileWatches {
     MonotonicTime send_time;
   };
 
-  Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content);
-  static void apply_grant(const std::shared_ptr<Watch>& watch, const std::optional<Attributes>& attributes,
-                          MonotonicTime send_time, bool is_long);
+  Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content,
+                             PageScope requested_scope = pb::PagePermit::NO_PAGES);
+  void apply_grant(const std::shared_ptr<Watch>& watch, const std::optional<Attributes>& attributes,
+                   MonotonicTime send_time, bool is_long);
   Task<> set_listed(std::shared_ptr<Watch> watch, bool is_listed);
   Task<> renew_watch(std::shared_ptr<Watch> watch);
   Task<> renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch);
@@ -95,7 +116,17 @@ class FileWatches {
   void maintain_lease(const std::shared_ptr<Watch>& watch);
   Task<> replace_lease_with_watch(LeaseKey key);
 
+  // These are in file_watch_permits.cc.
+  bool try_derive_permit_from_lease(Watch& watch);
+  Task<Status> request_permit(std::shared_ptr<Watch> watch, PageScope scope);
+  static void report_permit(const Watch& watch, pb::SetRequest& request);
+  // Call it before each extension of `watch`.
+  void end_expired_permit(Watch& watch) const;
+  // Replaces `recalled` by its acknowledgement.
+  Task<> release_permit(pb::PagePermit& recalled);
+
   Session& session_;
+  std::uint64_t last_permit_sequence_ = 0;
   bool watches_creations_ = false;
   // The short watches of files that were just created or closed.
   // No value if another session has changed the file, and the server has been told that it is not watched.

@@ -97,6 +97,20 @@ Task<Result<PageLease::Pin>> PageLease::pin_pages(PageRange pages, Purpose purpo
   });
 }
 
+Task<Result<PageLease::Pin>> PageLease::pin_read_only_fill(PageRange pages, bool needs_lease) {
+  while (true) {
+    Pin pin = needs_lease ? nullptr : try_start_unleased_access();
+    const auto scope = pin ? pb::PagePermit::ALL_PAGES : pb::PagePermit::LEASED_PAGES;
+    if (!pin) {
+      SHOAL_CO_ASSIGN(pin, co_await pin_pages(pages, Purpose::kCleanFill));
+    }
+    if (is_writable() || session_.watches.has_page_permit(inode_id_, scope)) co_return pin;
+    // The change that the permit waits for may need these pages.
+    pin.reset();
+    SHOAL_CO_TRY(co_await session_.watches.acquire_page_permit(inode_id_, scope));
+  }
+}
+
 Task<Result<PageLease::Pin>> PageLease::pin_from_end_of_file(std::optional<PageRange> pages,
                                                              Purpose purpose) {
   Pin pin;

@@ -73,6 +73,10 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   // Returns null if a lease is needed. Otherwise no lease starts while the result exists.
   Pin try_start_unleased_access();
   Task<Result<Pin>> pin_pages(PageRange pages, Purpose purpose);
+  // For pages that the FileCache keeps, and that no mapping can modify. Also acquires their page permit, so
+  // the caller must record them without suspending. Uses a lease only if there is one, or if it
+  // `needs_lease`.
+  Task<Result<Pin>> pin_read_only_fill(PageRange pages, bool needs_lease);
 
   // For changes to carry. 0 without a lease.
   [[nodiscard]] std::uint64_t get_id() const { return lease_.lease_id(); }

@@ -43,6 +43,13 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
     info.direct_io = can_map_direct_io_ && (flags & kOpenForExecution) == 0 &&
                      can_guard_file_position(kernel_, request.get_thread_id());
   }
+  // The pages that the kernel has kept since the last close need a permit, as a fill does.
+  if (const NodeState* node = nodes_.find_state(node_id); node != nullptr && !cache->has_validated_pages() &&
+                                                          node->page_version != 0 &&
+                                                          node->page_version == cache->get_page_version()) {
+    SHOAL_CO_TRY(map_missing_inode(
+        co_await client_.get_watches().acquire_page_permit(permissions.inode_id, pb::PagePermit::ALL_PAGES)));
+  }
   std::move(remove_handle).Cancel();
   if (NodeState* node = nodes_.find_state(node_id)) {
     if (is_writable(flags)) node->page_version = 0;

@@ -187,11 +187,10 @@ Task<Status> CachedFile::try_fill_pages(PendingFill& pending, OpenFile& file, bo
     pin.reset();
     while (is_changing_pages(pages)) co_await changed_.wait();
     if (request.is_answered()) co_return {};
-    if (!needs_lease && !allows_writable_mapping()) pin = lease_->try_start_unleased_access();
-    if (pin) break;
-    const auto purpose =
-        allows_writable_mapping() ? PageLease::Purpose::kWritableFill : PageLease::Purpose::kCleanFill;
-    SHOAL_CO_ASSIGN(pin, co_await lease_->pin_pages(pages, purpose));
+    Task<Result<PageLease::Pin>> pinning = allows_writable_mapping()
+                                               ? lease_->pin_pages(pages, PageLease::Purpose::kWritableFill)
+                                               : lease_->pin_read_only_fill(pages, needs_lease);
+    SHOAL_CO_ASSIGN(pin, co_await pinning);
   }
   // Another READ may have locked the pages, and a removal must not wait for that one.
   if (request.is_answered()) co_return {};

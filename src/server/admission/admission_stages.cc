@@ -97,6 +97,13 @@ StageResult revoke_leases(AdmissionContext& context, Mutation& mutation) {
   return wait_for_revocations(context, mutation, std::move(keys));
 }
 
+StageResult recall_page_permits(AdmissionContext& context, Mutation& mutation) {
+  if (!mutation.content_change)
+    mutation.content_change.emplace(context.page_permits, mutation.command, !mutation.payloads.empty());
+  if (mutation.content_change->try_start()) return Status();
+  return mutation.content_change->recall_permits();
+}
+
 Task<Status> fetch_attachments(AdmissionContext& context, Mutation& mutation,
                                std::vector<InodeId> directory_ids) {
   for (const InodeId directory_id : directory_ids) {
@@ -158,6 +165,7 @@ constexpr auto kStages = std::to_array<AdmissionStage>({
     check_placement,
     limit_truncations,
     revoke_leases,
+    recall_page_permits,
     attach_directories,
     check_deadline,
     limit_proposed_bytes,

@@ -9,6 +9,7 @@
 #include "server/data/open_write_deadlines.h"
 #include "server/directories/attachment_fetcher.h"
 #include "server/leases/lease_manager.h"
+#include "server/leases/page_permit_manager.h"
 #include "server/leases/short_lease_manager.h"
 
 namespace shoal {
@@ -21,6 +22,7 @@ struct AdmissionContext {
   LeaseManager& leases;
   ShortLeaseManager& short_leases;
   OpenWriteDeadlines& open_writes;
+  PagePermitManager& page_permits;
   AttachmentFetcher attachments{leader};
   RefusalFence refusals{leader};
   RecordQueues fragmented_chunks{leader.loop};  // The writers of a chunk, since one found it fragmented.
@@ -50,6 +52,7 @@ struct Mutation {
   std::optional<RefusalFence::Proposal> fenced_proposal;
   RecordQueues::Ticket lock_ticket;
   RecordQueues::Ticket chunk_ticket;
+  std::optional<PagePermitManager::Change> content_change;
 
   // Valid for one proposal.
   LeaseManager::RevocationList revocations;

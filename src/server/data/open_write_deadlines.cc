@@ -152,6 +152,12 @@ OpenWriteDeadlines::Repetition OpenWriteDeadlines::get_last_repetition(InodeId i
   return file == files_.end() ? Repetition() : file->second.last_repetition;
 }
 
+// A writer that has returned after a fence needs more than the grace period.
+MonotonicTime OpenWriteDeadlines::get_grace_deadline(InodeId inode_id) const {
+  return std::max(context_.loop.now() + kOpenWriteGracePeriod,
+                  get_last_repetition(inode_id).start_time + kOpenWriteTimeout);
+}
+
 Task<Status> OpenWriteDeadlines::fence_open_writes(InodeId inode_id) {
   SHOAL_CO_ASSIGN(const pb::Inode inode, get_inode(context_.state, inode_id));
   if (!inode.attributes().stripes().has_open_writes()) co_return ErrorCode::kUnavailable;

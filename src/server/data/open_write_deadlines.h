@@ -16,6 +16,8 @@
 
 namespace shoal {
 
+constexpr Duration kOpenWriteGracePeriod = 500ms;
+
 class OpenWriteDeadlines {
  public:
   using PendingToken = std::shared_ptr<void>;
@@ -37,6 +39,9 @@ class OpenWriteDeadlines {
     MonotonicTime deadline = MonotonicTime::min();
   };
   [[nodiscard]] Repetition get_last_repetition(InodeId inode_id) const;
+  // Returns until when a conflicting request that arrives now waits for the open writes, before it fences
+  // them.
+  [[nodiscard]] MonotonicTime get_grace_deadline(InodeId inode_id) const;
 
  private:
   static constexpr std::size_t kMinSweepThreshold = 64;

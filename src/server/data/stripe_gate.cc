@@ -5,11 +5,6 @@
 #include "state/namespace/inodes.h"
 
 namespace shoal {
-namespace {
-
-constexpr Duration kOpenWriteGracePeriod = 500ms;
-
-}  // namespace
 
 std::optional<StripeAccess> find_stripe_access(const pb::SetRequest& request,
                                                const std::vector<Bytes>& payloads) {
@@ -32,10 +27,7 @@ bool StripeGate::has_conflicting_open_writes(InodeId inode_id, StripeAccess acce
 Task<> StripeGate::wait_for_access(InodeId inode_id, StripeAccess access, RecordQueues::Ticket& ticket) {
   ticket.join_queue(make_inode_key(inode_id), 0, {.group = static_cast<int>(access), .capacity = SIZE_MAX});
   if (ticket.is_waiting()) co_await ticket.wait_for_turn(kMaxQueueWait - kOpenWriteGracePeriod);
-  // A writer that has returned after a fence needs more than the grace period.
-  const MonotonicTime deadline =
-      std::max(context_.loop.now() + kOpenWriteGracePeriod,
-               open_writes_.get_last_repetition(inode_id).start_time + kOpenWriteTimeout);
+  const MonotonicTime deadline = open_writes_.get_grace_deadline(inode_id);
   while (context_.loop.now() < deadline && has_conflicting_open_writes(inode_id, access))
     co_await context_.command_applied.wait_for(deadline - context_.loop.now());
 }

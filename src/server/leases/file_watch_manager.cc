@@ -130,6 +130,21 @@ FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id,
                                                              std::optional<std::uint64_t> session_id,
                                                              std::size_t max_granted_count) {
   ExpiryTimes watchers = find_granted_watches(inode_id, session_id, max_granted_count);
+  for (const auto& [watcher_id, expiry_time] : find_inherited_watches(inode_id, session_id))
+    watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
+  return watchers;
+}
+
+const FileWatchManager::Watch* FileWatchManager::find_valid_watch(InodeId inode_id,
+                                                                  std::uint64_t session_id) const {
+  const auto watch = watches_.find(std::pair(inode_id, session_id));
+  return watch != watches_.end() && watch->second.expiry_time > context_.loop.now() ? &watch->second
+                                                                                    : nullptr;
+}
+
+FileWatchManager::ExpiryTimes FileWatchManager::find_inherited_watches(
+    InodeId inode_id, std::optional<std::uint64_t> session_id) {
+  ExpiryTimes watchers;
   const auto takeover = std::ranges::find_if(
       takeovers_, [&](const Takeover& candidate) { return candidate.slots.contains(get_slot(inode_id)); });
   if (takeover == takeovers_.end() || !is_enforced(SafetyRule::kWaitOutPreviousWatches)) return watchers;

@@ -21,6 +21,15 @@ namespace shoal {
 
 class FileWatchManager {
  public:
+  struct Watch {
+    ConnectionId connection_id = 0;
+    MonotonicTime expiry_time;
+    std::uint64_t grant_id = 0;
+  };
+
+  // By session id. Id 0 stands for the watchers that are not known.
+  using ExpiryTimes = std::map<std::uint64_t, MonotonicTime>;
+
   FileWatchManager(LeaderContext& context, Transport& transport);
 
   void handle_applied_command();
@@ -36,20 +45,16 @@ class FileWatchManager {
   Task<> notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome);
   void acknowledge_change(const pb::SetRequest& request);
 
- private:
-  struct Watch {
-    ConnectionId connection_id = 0;
-    MonotonicTime expiry_time;
-    std::uint64_t grant_id = 0;
-  };
+  // Returns null unless this leader has granted that watch, and it has not expired.
+  [[nodiscard]] const Watch* find_valid_watch(InodeId inode_id, std::uint64_t session_id) const;
+  // Returns the watches that a former leader or owner may have granted to other sessions.
+  ExpiryTimes find_inherited_watches(InodeId inode_id, std::optional<std::uint64_t> session_id);
 
+ private:
   struct Takeover {
     SlotSet slots;
     MonotonicTime time;
   };
-
-  // By session id. Id 0 stands for the watchers that are not known.
-  using ExpiryTimes = std::map<std::uint64_t, MonotonicTime>;
 
   // Of one change, or of a batch of appends.
   struct Notification {

@@ -8,6 +8,7 @@ namespace {
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   leader.short_leases.acknowledge_recall(call.request.acknowledge_recall());
   leader.file_watches.acknowledge_change(call.request);
+  leader.page_permits.acknowledge_recall(call.request);
   leader.move_announcer.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
   leader.proxy.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
   leader.lock_holders.acknowledge_poll(call.request.session_id(), call.request.acknowledge_recall());

@@ -67,7 +67,13 @@ Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp) {
 
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
-  if (call.request.has_watch_interest()) leader.file_watches.grant_watches(call.request, call.connection_id);
+  if (!call.request.has_watch_interest()) co_return {};
+  while (!leader.page_permits.can_grant(call.request)) {
+    SHOAL_CO_TRY(co_await leader.page_permits.wait_until_grantable(call.request));
+    SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
+  }
+  leader.file_watches.grant_watches(call.request, call.connection_id);
+  leader.page_permits.record_permits(call.request);
   co_return {};
 }
 

@@ -18,6 +18,7 @@
 #include "server/leases/lease_manager.h"
 #include "server/leases/lease_proxy.h"
 #include "server/leases/page_lease_manager.h"
+#include "server/leases/page_permit_manager.h"
 #include "server/leases/short_lease_manager.h"
 #include "server/locks/lock_expirer.h"
 #include "server/locks/lock_holder_poller.h"
@@ -64,12 +65,13 @@ class SetLeader {
   ClosedFileCollector closed_files;
   UsageReporter usage_reporter{context, closed_files};
   SpaceGate space_gate{context, closed_files, usage_reporter};
+  FileWatchManager file_watches;
+  PagePermitManager page_permits;
   MutationProposer proposer;
   StripeGate stripe_gate{context, open_writes};
   AppendBatcher appends{context, proposer, stripe_gate, pending_appends};
   ReplacementBatcher replacements{context, proposer};
   RecordQueues access_time_updates{context.loop};
-  FileWatchManager file_watches;
   PageLeaseManager page_leases;
   ClientManager clients;
   DirectoryWidener widener;
