@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "mount/procfs/thread_activity.h"
+
 namespace shoal {
 namespace {
 
@@ -29,7 +31,9 @@ bool ReleaseBarrier::poll_requests(std::uint64_t max_request_id) {
     const Duration age = loop_.now() - request.start_time;
     if (request.read != nullptr) {
       // No caller sees this error: the kernel sends another READ if it needs such a page.
-      if (request.is_read_ahead && age >= kReadAheadTimeout) request.read->send_reply(fuse_reply_err, EIO);
+      if (age >= kReadAheadTimeout &&
+          (request.is_read_ahead || is_idle_outside_fuse(request.read->get_thread_id())))
+        request.read->send_reply(fuse_reply_err, EIO);
       if (request.read->is_answered()) continue;
     }
     is_waiting |= age < kRequestTimeout;
