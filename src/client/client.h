@@ -45,6 +45,10 @@ class OpenFile {
   // As append, but only at `expected_size`. Else kBusy, or kExists for a range of
   // server/leases/file_extensions.h.
   virtual Task<Status> append_if_size_equals(std::uint64_t expected_size, Bytes content) = 0;
+  // Between these calls the handle's appends are contiguous, and other appends wait. If another change of the
+  // size intervenes nevertheless, the next append fails with kBusy. Make one append at a time.
+  virtual void start_append_turn() = 0;
+  virtual void end_append_turn() = 0;
   // As fallocate, for a non-empty range. It never lowers the size, and frees a range that it zeroes. No space
   // is reserved, but it fails with kNoSpace if the volume could not hold the range now.
   virtual Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) = 0;

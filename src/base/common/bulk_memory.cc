@@ -81,4 +81,15 @@ Bytes copy_to_buffer(std::string_view content) {
   return {std::move(buffer), view};
 }
 
+Bytes concatenate(const std::vector<Bytes>& pieces) {
+  if (pieces.size() == 1) return pieces.front();
+  std::size_t size = 0;
+  for (const Bytes& piece : pieces) size += piece.size();
+  std::shared_ptr<char[]> buffer = allocate_buffer(size);
+  char* end = buffer.get();
+  for (const Bytes& piece : pieces) end += piece.view().copy(end, piece.size());
+  const std::string_view view(buffer.get(), size);
+  return {std::move(buffer), view};
+}
+
 }  // namespace shoal

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <memory>
 #include <string_view>
+#include <vector>
 
 #include "base/common/bytes.h"
 #include "base/common/units.h"
@@ -30,5 +31,7 @@ std::shared_ptr<char[]> allocate_buffer(std::size_t size);
 
 // Returns a copy of `content` in memory from allocate_buffer.
 Bytes copy_to_buffer(std::string_view content);
+// Also uses allocate_buffer, unless there is only one piece.
+Bytes concatenate(const std::vector<Bytes>& pieces);
 
 }  // namespace shoal

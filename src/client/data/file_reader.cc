@@ -13,17 +13,6 @@ constexpr std::uint64_t kReadAheadGrowth = 4;
 constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
 constexpr std::uint64_t kMinReadAheadLength = 16 * kKiB;
 
-Bytes concatenate(const std::vector<Bytes>& pieces) {
-  if (pieces.size() == 1) return pieces.front();
-  std::size_t size = 0;
-  for (const Bytes& piece : pieces) size += piece.size();
-  std::shared_ptr<char[]> buffer = allocate_buffer(size);
-  char* end = buffer.get();
-  for (const Bytes& piece : pieces) end += piece.view().copy(end, piece.size());
-  const std::string_view view(buffer.get(), size);
-  return {std::move(buffer), view};
-}
-
 }  // namespace
 
 FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint64_t end) {

@@ -335,7 +335,8 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
 }
 
 // The inode's leader performs an append that carries its content, and gives a larger one an epoch.
-Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::uint64_t> expected_size) {
+Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::uint64_t> expected_size,
+                                             std::uint64_t turn_id) {
   std::vector<Bytes> payloads;
   // Beyond the first chunk the leader batches appends, and a batch has no condition.
   if (expected_size.value_or(0) + content.size() <= kChunkSize) payloads.push_back(content);
@@ -345,6 +346,7 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
     request.mutable_append()->set_inode_id(inode_id_);
     request.mutable_append()->set_length(content.size());
     request.mutable_append()->set_attempt_index(attempt_index);
+    request.mutable_append()->set_turn_id(turn_id);
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
     const SetReply reply = co_await call_under_page_lease(std::move(request), payloads);
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {

@@ -31,7 +31,8 @@ class FileWriter {
   // offset of an append.
   Task<Result<pb::Outcome>> write(std::uint64_t offset, Bytes content);
   // Fails with kBusy if the file's size differs from `expected_size`.
-  Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size);
+  Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size,
+                                   std::uint64_t turn_id);
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
 
  private:

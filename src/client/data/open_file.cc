@@ -24,7 +24,10 @@ class FileHandle final : public OpenFile {
         reader_(session, inode_id, *page_lease_) {
     session_.add_handle(inode_id_);
   }
-  ~FileHandle() override { session_.remove_handle(inode_id_); }
+  ~FileHandle() override {
+    FileHandle::end_append_turn();
+    session_.remove_handle(inode_id_);
+  }
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) override {
     PageLease::Access access{.pages = get_pages(offset, length)};
@@ -70,6 +73,21 @@ class FileHandle final : public OpenFile {
     co_return to_status(co_await append_content(std::move(content), expected_size));
   }
 
+  void start_append_turn() override {
+    if (turn_id_ == 0) turn_id_ = session_.get_loop().generate_random() | 1U;
+  }
+
+  void end_append_turn() override {
+    if (turn_id_ == 0) return;
+    pb::SetRequest request;
+    pb::AppendTurn& turn = *request.mutable_acknowledge_recall()->mutable_ended_append_turn();
+    turn.set_inode_id(inode_id_);
+    turn.set_turn_id(std::exchange(turn_id_, 0));
+    turn_end_offset_.reset();
+    request.set_session_id(session_.id);
+    session_.send_cleanup(get_slot(inode_id_), std::move(request));
+  }
+
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
     PageLease::Access access{.pages = get_pages(offset, length), .may_extend_file = !mode.keeps_size};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
@@ -82,15 +100,25 @@ class FileHandle final : public OpenFile {
     if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
     PageLease::Access access;
     FileWriter writer(session_, inode_id_, *page_lease_, access);
-    const auto start = [&] { return writer.append(content, expected_size); };
-    SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await page_lease_->run_access(access, start));
-    co_return outcome.offset();
+    const std::uint64_t turn_id = turn_id_;
+    const bool continues_turn = !expected_size && turn_end_offset_;
+    if (continues_turn) expected_size = turn_end_offset_;
+    const auto start = [&] { return writer.append(content, expected_size, turn_id); };
+    const Result<pb::Outcome> outcome = co_await page_lease_->run_access(access, start);
+    if (continues_turn && (outcome.code() == ErrorCode::kBusy || outcome.code() == ErrorCode::kExists))
+      co_return make_error(ErrorCode::kBusy, "the size of inode {} changed between two parts of an append",
+                           inode_id_);
+    SHOAL_CO_TRY(outcome);
+    if (turn_id != 0 && turn_id == turn_id_) turn_end_offset_ = outcome->offset() + content.size();
+    co_return outcome->offset();
   }
 
   Session& session_;
   InodeId inode_id_;
   std::shared_ptr<PageLease> page_lease_;
   FileReader reader_;
+  std::uint64_t turn_id_ = 0;
+  std::optional<std::uint64_t> turn_end_offset_;  // Of the turn's latest append.
 };
 
 }  // namespace

@@ -120,6 +120,11 @@ Task<Status> FileSystem::list_extended_attributes(Request& request, NodeId node_
 
 Task<Status> FileSystem::set_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::optional<std::string> value, int flags) {
+  if (is_own_request(request)) {
+    // It comes from AppendTurn, whose thread now holds the inode's lock.
+    if (const std::shared_ptr<OpenInode> file = files_.find_inode(node_id)) file->append_turn.end_turn();
+    co_return ErrorCode::kNoAttribute;
+  }
   SHOAL_CO_TRY(posix::check_attribute_name(name));
   posix::ChangedInode inode = make_changed_inode(request, node_id, /*is_open_for_writing=*/false);
   co_return map_missing_inode(co_await posix::set_extended_attribute(

@@ -3,12 +3,14 @@
 #include "client/file_status.h"
 #include "mount/file_system.h"
 #include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_activity.h"
 
 namespace shoal {
 namespace {
 
-// The submitter of an asynchronous call may never go to sleep.
-constexpr Duration kCallDetectionTimeout = 20ms;
+// The submitter of an asynchronous call may never go to sleep. Any other caller sleeps within this CPU time.
+constexpr Duration kMaxCpuTimeBeforeSleep = 10ms;
+constexpr Duration kCpuTimeCheckPeriod = 1ms;
 // For a write that fails, or is not atomic, unless its call is identified.
 constexpr Duration kRequiredCallTimeout = 1s;
 
@@ -32,6 +34,28 @@ Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_
   const std::optional<int> descriptor = call ? call->find_written_descriptor() : std::nullopt;
   if (!descriptor || get_descriptor_file_id(thread_id, *descriptor) != file_id) co_return std::nullopt;
   co_return call;
+}
+
+// For a write whose caller may not wait for it. Waits for a caller that was preempted before it could sleep.
+Task<std::optional<SystemCall>> find_synchronous_writing_call(EventLoop& loop, pid_t thread_id,
+                                                              FileId file_id) {
+  const MonotonicTime deadline = loop.now() + kRequiredCallTimeout;
+  for (std::optional<Duration> first_cpu_time; loop.now() < deadline;) {
+    const std::optional<SystemCall> call =
+        co_await find_writing_call(loop, thread_id, file_id, kCpuTimeCheckPeriod);
+    if (call) co_return call;
+    if (!read_system_call_text(thread_id).starts_with("running")) break;
+    const std::optional<Duration> cpu_time = read_cpu_time(thread_id);
+    if (!first_cpu_time) first_cpu_time = cpu_time;
+    if (!cpu_time || *cpu_time - first_cpu_time.value_or(0s) >= kMaxCpuTimeBeforeSleep) break;
+  }
+  co_return co_await find_writing_call(loop, thread_id, file_id, 0s);
+}
+
+// For a WRITE whose call was not gathered. The vectored call of an unidentified caller is not recognized.
+bool may_have_further_request(const std::optional<SystemCall>& call, const KernelWrite& write) {
+  return !write.is_in_page_cache &&
+         may_fill_request(write.content.size(), call && call->is_vectored_write() ? call->arguments[2] : 1);
 }
 
 }  // namespace
@@ -74,7 +98,8 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   if (request.is_answered()) co_return {};
   const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
-  const DirectTransfer transfer{read.thread_id, read.inode_id, offset, content.size()};
+  const DirectTransfer transfer{read.thread_id, read.inode_id,      offset,
+                                content.size(), /*is_write=*/false, handle->open_flags};
   SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer));
   if (request.is_answered()) co_return {};
   SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
@@ -94,35 +119,55 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
   CachedFile& cache = *handle.inode->cache;
   const InodeId inode_id = handle.inode->permissions.inode_id;
   AppendGatherer& gatherer = handle.inode->append_gatherer;
-  if (gatherer.skip_appended_part(write)) {
+  const std::size_t length = write.content.size();
+  const std::size_t prefix_length =
+      gatherer.skip_appended_part(write) ? length : handle.inode->chunk_gatherer.remove_written_prefix(write);
+  if (prefix_length == length) {
     co_await cache.restore_size_for_appends();
-    co_return write.content.size();
+    co_return length;
   }
+  if (prefix_length != 0) write.is_append = write.arrival.may_append = false;
   const bool has_append_flag = write.is_append;
   write.is_append |= cache.is_unknown_offset(write.offset);
   write.is_ambiguous = write.arrival.may_append && !write.is_append;
   if (!write.is_append && !write.is_in_page_cache) {
-    const DirectTransfer transfer{write.thread_id, inode_id, write.offset, write.content.size(),
-                                  /*is_write=*/true};
+    const DirectTransfer transfer{write.thread_id,   inode_id,         write.offset, write.content.size(),
+                                  /*is_write=*/true, handle.open_flags};
     SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
   }
-  if (!write.is_append && !write.is_ambiguous)
-    co_return co_await write_content(caller, handle, std::move(write));
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
-  // The kernel makes even an asynchronous append wait, because it extends the file.
-  const Duration timeout = write.is_append ? kRequiredCallTimeout : kCallDetectionTimeout;
-  const std::optional<SystemCall> call = co_await find_writing_call(loop_, write.thread_id, file_id, timeout);
-  if (call) {
+  std::optional<SystemCall> call;
+  if (write.is_append) {
+    // The kernel makes even an asynchronous append wait, because it extends the file.
+    call = co_await find_writing_call(loop_, write.thread_id, file_id, kRequiredCallTimeout);
+  } else if (write.is_ambiguous || ChunkGatherer::may_need_gathering(write)) {
+    Task<std::optional<SystemCall>> search =
+        write.is_ambiguous || !handle.has_unidentified_write
+            ? find_synchronous_writing_call(loop_, write.thread_id, file_id)
+            : find_writing_call(loop_, write.thread_id, file_id, 0s);
+    call = co_await search;
+    handle.has_unidentified_write = !call;
+  }
+  if (call && (write.is_append || write.is_ambiguous)) {
     write.is_append = call->is_appending_write(has_append_flag);
     write.is_ambiguous = false;
-  } else if (!write.arrival.may_append) {
+  } else if (write.is_append && !write.arrival.may_append) {
     co_return Error{ErrorCode::kUnsupported,
                     "RWF_NOAPPEND needs a synchronous call that the mount may trace"};
   }
-  const std::size_t length = write.content.size();
-  if (write.is_append || write.is_ambiguous) co_await gatherer.gather_content(kernel_, call, write);
-  SHOAL_CO_ASSIGN(const std::size_t written_length, co_await write_content(caller, handle, std::move(write)));
-  co_return std::min(written_length, length);
+  bool is_whole_call = false;
+  if (write.is_append || write.is_ambiguous) {
+    is_whole_call = co_await gatherer.gather_content(kernel_, call, write);
+  } else if (call && !call->is_appending_write(has_append_flag)) {
+    co_await handle.inode->chunk_gatherer.gather_content(kernel_, *call, write);
+  }
+  const bool is_append = write.is_append;
+  const bool may_continue = is_append && !is_whole_call && may_have_further_request(call, write);
+  if (is_append) handle.inode->append_turn.prepare_append(handle.file, may_continue);
+  const Result<std::size_t> written_length = co_await write_content(caller, handle, std::move(write));
+  if (is_append && (!may_continue || !written_length)) handle.inode->append_turn.end_turn();
+  SHOAL_CO_TRY(written_length);
+  co_return std::min(prefix_length + *written_length, length);
 }
 
 Task<Result<std::size_t>> FileSystem::write_content(const Caller& caller, OpenDescription& handle,

@@ -106,6 +106,7 @@ Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
   }
   co_await handle->inode->cache->restore_size_for_appends();
   co_await handle->inode->cache->wait_for_own_threads();
+  co_await handle->inode->append_turn.wait_for_own_thread();
   co_await sync_barrier_.prepare_for_unmount(
       handle->is_writable && sync_barrier_.may_block_unmount() && !files_.allows_writable_mapping(),
       kArmTimeout);

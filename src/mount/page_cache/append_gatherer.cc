@@ -12,13 +12,14 @@
 namespace shoal {
 namespace {
 
-// Returns no value on failure, and `first_part` if that is the whole call or the call exceeds kMaxAppendSize.
+// Returns no value on failure, or if the call exceeds kMaxAppendSize.
 std::optional<Bytes> read_call_content(pid_t thread_id, const SystemCall& call, std::uint64_t offset,
                                        const std::string& first_part) {
   const std::vector<CallerBuffer> buffers = list_caller_buffers(thread_id, call);
   std::uint64_t length = 0;
   for (const CallerBuffer& buffer : buffers) length += std::min(buffer.length, kMaxAppendSize + 1);
-  if (length == first_part.size() || length > kMaxAppendSize) return Bytes(std::string(first_part));
+  if (length > kMaxAppendSize) return std::nullopt;
+  if (length == first_part.size()) return Bytes(std::string(first_part));
   // The kernel shortens the call to RLIMIT_FSIZE.
   std::string content(std::clamp(read_file_size_limit(thread_id), offset, offset + length) - offset, '\0');
   std::span<std::byte> remaining = std::as_writable_bytes(std::span(content));
@@ -70,17 +71,17 @@ bool AppendGatherer::skip_appended_part(const KernelWrite& write) {
   return true;
 }
 
-Task<> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<SystemCall> call,
-                                      KernelWrite& write) {
+Task<bool> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<SystemCall> call,
+                                          KernelWrite& write) {
   const auto continuation = continuations_.extract({write.thread_id, write.offset});
-  if (call && call->has_single_buffer() && call->arguments[2] == write.content.size()) co_return;
+  if (call && call->has_single_buffer() && call->arguments[2] == write.content.size()) co_return true;
   // No other WRITE of such a call can be gathered either.
-  if (call ? !has_caller_buffers(*call) : is_blocked_submission(write)) co_return;
+  if (call ? !has_caller_buffers(*call) : is_blocked_submission(write)) co_return false;
   expect_continuation(write, 0);
-  if (write.is_in_page_cache || !call) co_return;
+  if (write.is_in_page_cache || !call) co_return false;
   if (continuation) {
     const std::optional<std::uint64_t> previous_count = continuation.mapped().write_call_count;
-    if (!previous_count || read_write_call_count(write.thread_id) <= previous_count) co_return;
+    if (!previous_count || read_write_call_count(write.thread_id) <= previous_count) co_return false;
   }
 
   const auto result = std::make_shared<std::optional<Bytes>>();
@@ -91,13 +92,14 @@ Task<> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<System
   };
   co_await kernel.call_as_application(read);
   std::optional<Bytes> content = std::move(*result);
-  if (!content) co_return;
+  if (!content) co_return false;
   continuations_.erase({write.thread_id, write.arrival.end});
-  if (content->size() == write.content.size()) co_return;
+  if (content->size() == write.content.size()) co_return true;
   // A fatal signal can end the call early, so the mount raises the size itself.
   write.arrival.extends_kernel_size = false;
   expect_continuation(write, write.offset + content->size());
   write.content = *std::move(content);
+  co_return true;
 }
 
 }  // namespace shoal

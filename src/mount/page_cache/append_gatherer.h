@@ -17,7 +17,8 @@ class AppendGatherer {
   // Call it first, for every WRITE. True if an earlier WRITE of its call has appended its content.
   bool skip_appended_part(const KernelWrite& write);
   // For a WRITE that may append. Replaces its content by that of `call`, if it is known to be the first.
-  Task<> gather_content(KernelCaller& kernel, std::optional<SystemCall> call, KernelWrite& write);
+  // Returns true if the content is then that of the whole call.
+  Task<bool> gather_content(KernelCaller& kernel, std::optional<SystemCall> call, KernelWrite& write);
   // The kernel ends a call at a WRITE that fails.
   void record_failure(const WriteArrival& arrival);
 

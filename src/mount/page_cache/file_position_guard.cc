@@ -1,5 +1,6 @@
 #include "mount/page_cache/file_position_guard.h"
 
+#include <fcntl.h>
 #include <linux/io_uring.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "mount/procfs/address_space.h"
 #include "mount/procfs/caller_memory.h"
+#include "mount/procfs/descriptor_table.h"
 #include "mount/procfs/registered_files.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
@@ -84,6 +86,27 @@ bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, i
   return source != entries.end() && !has_offset(*source);
 }
 
+// A ring in the program's own memory has no known address. Databases repeat explicit offsets with O_DIRECT.
+bool may_have_unmapped_call_at_file_position(const DirectTransfer& transfer, FileId file_id,
+                                             const std::map<ino_t, SubmissionQueue>& mapped_queues) {
+  if ((transfer.open_flags & O_DIRECT) != 0) return false;
+  const pid_t thread_id = transfer.thread_id;
+  const std::map<int, std::string> targets = list_descriptor_targets(thread_id);
+  const auto is_unmapped_ring = [&](const auto& target) {
+    return target.second == kRingMappingName &&
+           !mapped_queues.contains(get_descriptor_file_id(thread_id, target.first).second);
+  };
+  if (std::ranges::none_of(targets, is_unmapped_ring)) return false;
+  bool has_descriptor = false;
+  for (const auto& [descriptor, target] : targets) {
+    if (get_descriptor_file_id(thread_id, descriptor) != file_id) continue;
+    if (find_descriptor_position(thread_id, descriptor) == transfer.offset) return true;
+    has_descriptor = true;
+  }
+  // The position of a registered file is unknown.
+  return !has_descriptor;
+}
+
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
   const std::optional<int> descriptor =
       call.is_synchronous_read() ? static_cast<int>(call.arguments[0]) : call.find_written_descriptor();
@@ -97,10 +120,11 @@ Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTran
       co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
   if (call && is_synchronous_transfer(*call, transfer, file_id)) co_return false;
   const std::function<int()> count_entries = [transfer, file_id] {
-    return static_cast<int>(
-        std::ranges::count_if(read_submission_queues(transfer.thread_id), [&](const auto& ring) {
-          return has_call_at_file_position(transfer, file_id, ring.first, ring.second);
-        }));
+    const std::map<ino_t, SubmissionQueue> queues = read_submission_queues(transfer.thread_id);
+    if (may_have_unmapped_call_at_file_position(transfer, file_id, queues)) return 1;
+    return static_cast<int>(std::ranges::count_if(queues, [&](const auto& ring) {
+      return has_call_at_file_position(transfer, file_id, ring.first, ring.second);
+    }));
   };
   const int entry_count = co_await kernel.call_as_application(count_entries);
   co_return entry_count != 0;

@@ -3,7 +3,8 @@
 //
 // Recent kernels do not advance the position after an asynchronous call on a direct handle. The request
 // equals one with an explicit offset, so the guard looks for the call's entry in the process's submission
-// queues.
+// queues. If the process has not mapped a queue, any repetition at the file position fails, except with
+// O_DIRECT.
 #pragma once
 
 #include "mount/kernel/kernel_caller.h"
@@ -17,6 +18,7 @@ struct DirectTransfer {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   bool is_write = false;
+  int open_flags = 0;
 };
 
 // False if the kernel has that defect, and the mount may not trace the thread.

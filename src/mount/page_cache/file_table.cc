@@ -26,7 +26,7 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   const InodeId inode_id = permissions.inode_id;
   std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
   if (!inode) {
-    inode = std::make_shared<OpenInode>(kernel_.loop);
+    inode = std::make_shared<OpenInode>(kernel_, permissions.inode_id);
     const auto history = reply_histories_.find(inode_id);
     inode->cache = std::make_shared<CachedFile>(
         kernel_, client_, inode_id,
@@ -57,6 +57,11 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
   if (handle.inode->handle_count == 0)
     writeback_errors_.remove_reported_error(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
+}
+
+std::shared_ptr<OpenInode> FileTable::find_inode(InodeId inode_id) const {
+  const auto inode = inodes_.find(inode_id);
+  return inode == inodes_.end() ? nullptr : inode->second;
 }
 
 std::shared_ptr<CachedFile> FileTable::find_cache(InodeId inode_id) const {

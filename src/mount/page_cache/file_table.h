@@ -11,7 +11,9 @@
 #include "client/locks/file_locks.h"
 #include "mount/page_cache/append_gatherer.h"
 #include "mount/page_cache/append_queue.h"
+#include "mount/page_cache/append_turn.h"
 #include "mount/page_cache/cached_file.h"
+#include "mount/page_cache/chunk_gatherer.h"
 #include "mount/page_cache/file_position_guard.h"
 #include "mount/page_cache/read_buffer.h"
 #include "mount/page_cache/release_barrier.h"
@@ -22,7 +24,8 @@ namespace shoal {
 
 // What the handles of one inode share.
 struct OpenInode {
-  explicit OpenInode(EventLoop& loop) : releases(loop), appends(loop) {}
+  OpenInode(const KernelAccess& kernel, InodeId inode_id)
+      : releases(kernel.loop), appends(kernel.loop), append_turn(kernel.loop, kernel.caller, inode_id) {}
 
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
@@ -32,17 +35,20 @@ struct OpenInode {
   ReadBufferWriter::Registration mapping_registration;
   AppendQueue appends;
   AppendGatherer append_gatherer;
+  AppendTurn append_turn;
+  ChunkGatherer chunk_gatherer;
   std::size_t handle_count = 0;
 };
 
 // One open file description.
 struct OpenDescription {
   std::shared_ptr<OpenInode> inode;
-  std::unique_ptr<OpenFile> file;
+  std::shared_ptr<OpenFile> file;
   NodeId node_id = 0;
   int open_flags = 0;
   bool is_writable = false;
   bool is_released = false;  // The kernel sends RELEASE only after the writeback of the handle's mappings.
+  bool has_unidentified_write = false;  // The call of the latest WRITE was asynchronous or untraceable.
   WritebackErrors::Cursor error_cursor;
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
@@ -64,7 +70,8 @@ class FileTable {
   // Call it once no request can arrive. Reports the stores that the kernel may still have as lost.
   void record_disconnection();
 
-  // Returns null unless the inode is open.
+  // These return null unless the inode is open.
+  [[nodiscard]] std::shared_ptr<OpenInode> find_inode(InodeId inode_id) const;
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
   // Every reply with a regular file's attributes sends the result, without suspending again.
   // Fails if the file is open and its watch cannot be renewed.

@@ -1,14 +1,13 @@
 #include "mount/page_cache/read_buffer.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <vector>
 
 #include "base/runtime/file_descriptor.h"
 #include "mount/procfs/address_space.h"
-#include "mount/procfs/caller_memory.h"
+#include "mount/procfs/call_segments.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
 
@@ -26,38 +25,6 @@ enum class StoreResult : std::uint8_t {
   kFailed,
 };
 
-struct Segment {
-  std::uint64_t address = 0;
-  std::uint64_t length = 0;
-  std::uint64_t content_offset = 0;
-};
-
-// The kernel advances the file position after the last request of a call.
-std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall& call) {
-  const std::uint64_t offset = call.arguments[3];
-  if (call.number != SYS_read && call.number != SYS_readv && offset != UINT64_MAX) return offset;
-  return find_descriptor_position(thread_id, static_cast<int>(call.arguments[0]));
-}
-
-// The kernel splits a long call into several requests.
-std::vector<Segment> list_request_segments(const DirectRead& read, const SystemCall& call) {
-  std::vector<Segment> segments;
-  for (const CallerBuffer& buffer : list_caller_buffers(read.thread_id, call))
-    segments.push_back({buffer.address, buffer.length});
-  if (segments.empty()) return {};
-  const std::optional<std::uint64_t> call_offset = find_call_offset(read.thread_id, call);
-  if (!call_offset) return {};
-  for (std::uint64_t offset = *call_offset; Segment & segment : segments) {
-    const std::uint64_t end_offset = offset + segment.length;
-    const std::uint64_t begin = std::max(offset, read.offset);
-    const std::uint64_t end = std::min(end_offset, read.offset + read.content.size());
-    segment = {segment.address + (begin - offset), end - std::min(begin, end), begin - read.offset};
-    offset = end_offset;
-  }
-  std::erase_if(segments, [](const Segment& segment) { return segment.length == 0; });
-  return segments;
-}
-
 // This write pins the pages too, so only a read proves that they were not removed meanwhile.
 bool store_and_verify(const FileDescriptor& memory, std::uint64_t address, std::string_view content) {
   std::string stored(content.size(), '\0');
@@ -71,9 +38,10 @@ bool store_and_verify(const FileDescriptor& memory, std::uint64_t address, std::
 StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t device) {
   const FileId source = get_descriptor_file_id(read.thread_id, static_cast<int>(call.arguments[0]));
   if (source.first != device) return StoreResult::kFinished;
-  std::vector<Segment> segments = list_request_segments(read, call);
+  std::vector<CallSegment> segments =
+      list_call_segments(read.thread_id, call, read.offset, read.content.size());
   if (source.second != read.inode_id || segments.empty()) return StoreResult::kOtherRequest;
-  std::erase_if(segments, [&](const Segment& segment) {
+  std::erase_if(segments, [&](const CallSegment& segment) {
     return is_anonymous_memory(read.thread_id, segment.address, segment.length);
   });
   if (segments.empty()) return StoreResult::kFinished;
@@ -83,7 +51,7 @@ StoreResult store_content(const DirectRead& read, const SystemCall& call, dev_t 
   if (parse_system_call(read_system_call_text(read.thread_id)) != call) return StoreResult::kFailed;
   for (const Mapping& mapping : list_mappings(read.thread_id)) {
     if (!mapping.is_shared || !mapping.is_writable || mapping.file_id.first != device) continue;
-    for (const Segment& segment : segments) {
+    for (const CallSegment& segment : segments) {
       const std::uint64_t begin = std::max(mapping.address, segment.address);
       const std::uint64_t end = std::min(mapping.address + mapping.length, segment.address + segment.length);
       if (begin >= end) continue;

@@ -1,7 +1,6 @@
 #include "mount/procfs/registered_files.h"
 
 #include <absl/strings/escaping.h>
-#include <fcntl.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -9,6 +8,8 @@
 #include <functional>
 #include <thread>
 
+#include "mount/procfs/descriptor_table.h"
+#include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -54,24 +55,22 @@ bool is_at_or_below(const std::string& path, const std::string& mount_point) {
 }  // namespace
 
 RegisteredFiles::RegisteredFiles(pid_t thread_id, ino_t ring_id, FileId file_id) {
-  std::map<std::string, std::filesystem::path> links_by_target;
+  std::map<std::string, int> descriptors_by_target;
   std::optional<std::map<int, std::string>> paths;
-  std::error_code error;
-  for (std::filesystem::directory_iterator link(make_thread_file_path(thread_id, "fd"), error), end;
-       link != end; link.increment(error)) {
-    const std::string target = std::filesystem::read_symlink(*link, error);
-    links_by_target.emplace(target, *link);
-    if (!paths && target == kRingMappingName && get_file_id(AT_FDCWD, *link).second == ring_id)
-      paths = read_registered_paths(make_thread_file_path(thread_id, "fdinfo") / link->path().filename());
+  for (const auto& [descriptor, target] : list_descriptor_targets(thread_id)) {
+    descriptors_by_target.emplace(target, descriptor);
+    if (!paths && target == kRingMappingName &&
+        get_descriptor_file_id(thread_id, descriptor).second == ring_id)
+      paths = read_registered_paths(make_thread_file_path(thread_id, "fdinfo/" + std::to_string(descriptor)));
   }
   if (!paths) return;
   const std::set<std::string> mount_points = list_mount_points(thread_id, file_id.first);
   std::set<int>& indexes = indexes_.emplace();
   for (const auto& [index, path] : *paths) {
     if (!path.starts_with('/')) continue;  // A pipe or socket.
-    const auto link = links_by_target.find(path);
-    const bool may_match = link != links_by_target.end()
-                               ? get_file_id(AT_FDCWD, link->second) == file_id
+    const auto descriptor = descriptors_by_target.find(path);
+    const bool may_match = descriptor != descriptors_by_target.end()
+                               ? get_descriptor_file_id(thread_id, descriptor->second) == file_id
                                : std::ranges::any_of(mount_points, std::bind_front(is_at_or_below, path));
     if (may_match) indexes.insert(index);
   }

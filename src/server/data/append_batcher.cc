@@ -64,14 +64,18 @@ Task<> AppendBatcher::propose_append(pb::SetRequest& request, std::vector<Bytes>
     co_await try_defer_request(request, response);
 }
 
-// The refusal is logged, so that no other copy of the request takes effect.
 Task<bool> AppendBatcher::try_defer_request(pb::SetRequest& request, pb::SetResponse& response) {
   if (!granted_inode_ids_.contains(find_written_inode(request))) co_return false;
+  co_await defer_request(request, response);
+  co_return true;
+}
+
+// The refusal is logged, so that no other copy of the request takes effect.
+Task<> AppendBatcher::defer_request(pb::SetRequest& request, pb::SetResponse& response) {
   pb::SetCommand plan;
   plan.set_refusal_code(static_cast<std::uint32_t>(ErrorCode::kConflict));
   response.Clear();
   co_await proposer_.propose(request, {}, response, Urgency::kImmediate, &plan);
-  co_return true;
 }
 
 // Processes the leading requests that have one method.

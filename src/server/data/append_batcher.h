@@ -26,6 +26,8 @@ class AppendBatcher {
   // For a request that has waited for its turn. If a client's append has the turn, refuses it with kConflict,
   // on which its sender starts a new request with a new timeout.
   Task<bool> try_defer_request(pb::SetRequest& request, pb::SetResponse& response);
+  // Refuses `request` with kConflict, after which its client repeats it.
+  Task<> defer_request(pb::SetRequest& request, pb::SetResponse& response);
 
  private:
   enum class Method : std::uint8_t {

@@ -6,6 +6,7 @@
 #include "server/admission/request_gate.h"
 #include "server/admission/space_gate.h"
 #include "server/data/append_batcher.h"
+#include "server/data/append_turns.h"
 #include "server/directories/directory_time_poller.h"
 #include "server/directories/directory_time_reporter.h"
 #include "server/directories/directory_widener.h"
@@ -69,6 +70,7 @@ class SetLeader {
   PagePermitManager page_permits;
   MutationProposer proposer;
   StripeGate stripe_gate{context, open_writes};
+  AppendTurns append_turns{context.loop};
   AppendBatcher appends{context, proposer, stripe_gate, pending_appends};
   ReplacementBatcher replacements{context, proposer};
   RecordQueues access_time_updates{context.loop};
