@@ -1,6 +1,6 @@
 # A call that the kernel splits is not atomic within an aligned MiB
 
-Open. Found by a model that tested the core independently: 17 to 57% of the reads beside a writer mixed two versions of a chunk.
+[split-calls.md](split-calls.md) has the later fix. Found by a model that tested the core independently: 17 to 57% of the reads beside a writer mixed two versions of a chunk.
 After two mounts had each written the same MiB once, the file mixed both in 53 of 300 rounds.
 
 **Cause.** A FUSE request holds at most 256 pages, the default of `fs.fuse.max_pages_limit`, and each iovec takes at least one.

@@ -18,7 +18,7 @@ write waits for no watch, which is the deleted exception. It now requires that a
   can make the writes of a file time out by renewing without acknowledging.
 - The first write of a file that was created just before a failover or handoff waits until 1 s after it.
 
-## Open
+## Left open, and later fixed by [page permits](page-permits.md)
 
 - **K76.** A change is committed, and readable, before the watchers remove their pages. `caches/load-is-older-than-completed-read` shows it. A fix needs a
   second round for each write, which removes the pages and blocks fills before the commit. A writable page lease is such a round, and the script

@@ -1,7 +1,7 @@
 """A read of a quiet file waits for a page fault in its buffer while another mount overwrites the range.
 
-With --io-uring, the reader has loaded liburing. With --untraceable, it is outside its mount's PID namespace.
-With --wrong-clock it is too, but the file has just been written, and the clock of its mount is an hour ahead.
+With --io-uring, the reader has loaded liburing. With --wrong-clock, it is outside its mount's PID namespace,
+the file has just been written, and the clock of its mount is an hour ahead.
 With --page-cache, its mount has the option page_cache.
 """
 # Properties: seconds=15 timeout=170 variant=io-uring
@@ -30,7 +30,7 @@ WRONG_CLOCK_PREFIX = (
 
 def check_atomicity():
     cluster = LocalCluster(3)
-    prefix = ("unshare", "-p", "-f") if HAS_WRONG_CLOCK or "--untraceable" in sys.argv else ()
+    prefix = ("unshare", "-p", "-f") if HAS_WRONG_CLOCK else ()
     options = "page_cache" if "--page-cache" in sys.argv else None
     reader = cluster.add_mount(options=options, prefix=prefix + (WRONG_CLOCK_PREFIX if HAS_WRONG_CLOCK else ()))
     writer, pager = cluster.add_mount(), cluster.add_mount()

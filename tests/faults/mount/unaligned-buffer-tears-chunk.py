@@ -1,7 +1,7 @@
-"""A direct read or write is atomic within each aligned MiB, even if the kernel splits it into requests.
+"""A direct write is atomic within each aligned MiB, even if the kernel splits it into requests.
 
-A mount writes chunk 1 while the library reads it. With --read, the mount reads and the library writes.
-With --control, the kernel splits the calls only at multiples of 1 MiB.
+A mount writes chunk 1 while the library reads it. With --control, the kernel splits the calls only at multiples of
+1 MiB. With --read it does so too, and the mount reads while the library writes. Other reads can mix, as on ext4.
 """
 # Properties: seconds=8 variant=read
 import mmap
@@ -14,12 +14,13 @@ from harness import IS_CONTROL, MIB, Cluster, log, require, run_test, write_file
 
 DURATION_SECONDS = 2
 IS_MOUNT_READER = "--read" in sys.argv
-IOVEC_COUNT = 256 if IS_CONTROL else 512
+IS_ALIGNED = IS_CONTROL or IS_MOUNT_READER
+IOVEC_COUNT = 256 if IS_ALIGNED else 512
 # The values are the file offset, the number of buffers, their size and their offset within a page.
 CALL_LAYOUTS = {
-    "unaligned buffer": (MIB, 1, MIB, 0 if IS_CONTROL else 16),
+    "unaligned buffer": (MIB, 1, MIB, 0 if IS_ALIGNED else 16),
     "many buffers": (MIB, IOVEC_COUNT, 4096 // IOVEC_COUNT, 0),
-    "unaligned offset": (0 if IS_CONTROL else MIB // 2, 1, 3 * MIB, 0),
+    "unaligned offset": (0 if IS_ALIGNED else MIB // 2, 1, 3 * MIB, 0),
 }
 
 
