@@ -1,6 +1,6 @@
 // Advances the expired access times of the inodes that a session reads, in the background.
 //
-// An update recalls no lease, so cached attributes keep the former access time. This session applies the
+// An update recalls no lease, so cached attributes can have the former access time. This session applies the
 // results of its own updates to them.
 #pragma once
 

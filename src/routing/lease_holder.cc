@@ -4,6 +4,7 @@
 
 #include "base/common/hash.h"
 #include "base/common/safety_rule.h"
+#include "protocol/inode_version.h"
 #include "protocol/lease_names.h"
 #include "protocol/proxy_lease_rules.h"
 
@@ -38,6 +39,16 @@ void copy_content(const SetReply& reply, ReadLease& lease) {
   // A payload may be part of a larger buffer.
   for (const Bytes& payload : reply.payloads)
     lease.size += lease.reply.payloads.emplace_back(std::string(payload.view())).size();
+}
+
+void apply_access_time(const pb::AccessTimeChange& change, pb::SetResponse& response) {
+  const auto update_attributes = [&](pb::Attributes& attributes) {
+    if (attributes.inode_id() == change.inode_id() && get_inode_version(attributes) == change.version())
+      attributes.set_access_time(std::max(attributes.access_time(), change.access_time()));
+  };
+  if (response.outcome().has_attributes())
+    update_attributes(*response.mutable_outcome()->mutable_attributes());
+  if (response.has_inode()) update_attributes(*response.mutable_inode()->mutable_attributes());
 }
 
 void append_leases(LeaseList leases, LeaseList& destination) {
@@ -97,6 +108,10 @@ LeaseHolder::Update LeaseHolder::apply_reply(const LeasedRead* read, const SetRe
   for (std::shared_ptr<ReadLease>& lease : granted_leases) {
     lease = add_lease(lease, session, update.ended_leases);
     if (read != nullptr && lease->read == *read) update.lease = lease;
+  }
+  for (const pb::AccessTimeChange& change : grant.access_time_changes()) {
+    for (const std::shared_ptr<ReadLease>& lease : list_leases(change.inode_id(), /*max_entry_count=*/0))
+      apply_access_time(change, lease->reply.response);
   }
   while (size_ > max_size_) update.ended_leases.push_back(remove_lease(use_order_.front()));
   return update;

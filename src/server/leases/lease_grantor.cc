@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/common/safety_rule.h"
+#include "protocol/lease_names.h"
 #include "rpc/message_codec.h"
 #include "server/service/clock_error.h"
 
@@ -43,6 +44,8 @@ void LeaseGrantor::renew_session(const pb::SetRequest& request, ConnectionId con
   *grant.mutable_grantor() = identity_;
   grant.set_session_epoch(session.epoch);
   grant.set_term_ms(term / 1ms);
+  for (const auto& [inode_id, change] : std::exchange(session.queued_access_times, {}))
+    *grant.add_access_time_changes() = change;
   if (!is_enforced(SafetyRule::kCarryRecallsInRenewal)) return;
   for (const auto& [recall_id, key] : recalls) {
     pb::ReadRecall& recall = *grant.add_recalls();
@@ -77,6 +80,13 @@ void LeaseGrantor::add_lease(std::uint64_t session_id, const LeaseKey& key, Dura
       std::max(lease.lifetime_end, lifetime ? now + add_clock_error(*lifetime) : MonotonicTime::max());
   session.lifetime_end = std::max(session.lifetime_end, lease.lifetime_end);
   lease_count_ += holders.by_session.size();
+}
+
+void LeaseGrantor::queue_access_time(const pb::AccessTimeChange& change) {
+  for (const std::string_view name : {std::string_view(), kDirectoryAttributesName}) {
+    for (const auto& [session_id, session] : list_holders({change.inode_id(), std::string(name)}))
+      sessions_.at(session_id).queued_access_times[change.inode_id()] = change;
+  }
 }
 
 // A lease that has expired is not waited for, but its recall is queued too, since a renewal would extend it.

@@ -34,6 +34,7 @@ class LeaseGrantor {
     Duration max_term{};
     MonotonicTime lifetime_end;                               // Of all its leases.
     absl::btree_map<std::uint64_t, LeaseKey> queued_recalls;  // By recall id.
+    std::map<InodeId, pb::AccessTimeChange> queued_access_times;
   };
 
   LeaseGrantor(LeaderContext& context, Transport& transport, bool is_proxy);
@@ -45,6 +46,9 @@ class LeaseGrantor {
   // Follows renew_session without a suspension.
   void add_lease(std::uint64_t session_id, const LeaseKey& key, Duration term,
                  std::optional<Duration> lifetime);
+
+  // Adds `change` to the next renewal of each holder of the inode's attributes.
+  void queue_access_time(const pb::AccessTimeChange& change);
 
   // Recalls the leases on `key`, in the background.
   void start_recall(const LeaseKey& key);

@@ -54,6 +54,7 @@ class LeaseManager {
   bool may_have_proxied_watchers(InodeId directory_id);
   // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
   void invalidate_directory_times(InodeId directory_id);
+  void queue_access_time(const pb::AccessTimeChange& change) { grantor_.queue_access_time(change); }
   // An applied `expiry` may have raised the data epochs of its files, and a read with an older epoch retries
   // until its lease ends. Nothing waits for the holders: the content is unchanged.
   void invalidate_fenced_files(const pb::ExpireFileLocks& expiry);

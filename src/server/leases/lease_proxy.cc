@@ -151,6 +151,7 @@ Task<SetReply> LeaseProxy::call_owner(SetId set_id, pb::SetRequest request, cons
   const LeaseHolder::Update update = holder_.apply_reply(read, reply, recall_count);
   if (is_enforced(SafetyRule::kRecallEndedProxyLeases)) recall_from_clients(update.ended_leases);
   const pb::LeaseGrant& grant = reply.response.lease();
+  for (const pb::AccessTimeChange& change : grant.access_time_changes()) grantor_.queue_access_time(change);
   min_expiry_time_ = std::min(min_expiry_time_, reply.send_time + grant.term_ms() * 1ms);
   if (renewed_set_ids_.insert(grant.grantor().set_id()).second)
     tasks_.spawn(renew_session(grant.grantor().set_id()));

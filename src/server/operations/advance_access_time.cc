@@ -1,5 +1,6 @@
 // Sets an expired access time to the current time, after a client has read the inode.
 // It changes neither the change time nor the version, so it recalls no lease and notifies no watcher.
+// The leases of proxies have no lifetime, so lease renewals carry the new time to the holders.
 #include "protocol/access_time_rules.h"
 #include "protocol/inode_version.h"
 #include "server/service/operation_list.h"
@@ -15,6 +16,14 @@ bool needs_update(const pb::Attributes& attributes, const pb::AdvanceAccessTime&
   const bool may_be_set_after_read = attributes.access_time() != update.known_access_time() &&
                                      get_inode_version(attributes) > update.read_at();
   return !may_be_set_after_read && is_access_time_expired(attributes.access_time(), current_time);
+}
+
+pb::AccessTimeChange make_access_time_change(const pb::Attributes& attributes) {
+  pb::AccessTimeChange change;
+  change.set_inode_id(attributes.inode_id());
+  change.set_version(get_inode_version(attributes));
+  change.set_access_time(attributes.access_time());
+  return change;
 }
 
 Slot get_request_slot(const pb::SetRequest& request) {
@@ -54,7 +63,10 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   }
   // Reads must not consume the reserve that removals need.
   if (context.log.get_space().writable_bytes < 0) co_return ErrorCode::kNoSpace;
-  co_return co_await serve_proposal(leader, call);
+  SHOAL_CO_TRY(co_await serve_proposal(leader, call));
+  if (const pb::Outcome& outcome = call.reply.response.outcome(); outcome.has_attributes())
+    leader.leases.queue_access_time(make_access_time_change(outcome.attributes()));
+  co_return {};
 }
 
 }  // namespace
