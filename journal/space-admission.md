@@ -44,6 +44,11 @@ A set lacked the space to compact its index, with 45 MiB free. Each group of fil
 
 All 100 unlinks that followed succeeded. So the charge suffices for safety, and attributes of up to one block cost little. Keys of their own would only avoid the last row's refusals, for a migration.
 
+## Cost
+
+`shoal bench publish` with 64 clients on one set. In a profile of the servers, the space stage has 0.27% of the samples, the refusal fence 0.2%, and all stages 1.8%.
+Alternating runs gave 2,791, 8,825 and 2,676 publishes a second for 69df01d7, and 3,454, 5,877 and 3,244 for a build with this and other changes. The machine's load hides any difference.
+
 ## Not moved into the descriptor
 
 `list_changed_keys` stays in `protocol/`, because the client applies the same function to its own cache.
