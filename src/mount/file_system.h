@@ -195,7 +195,6 @@ class FileSystem {
   Task<Result<Attributes>> fetch_attributes(Request& request, NodeId node_id);
   // Returns how long a GETATTR may wait for PermissionInstaller.
   Duration get_installation_timeout(const Request& request, NodeId node_id);
-  Task<> close_after_truncation(std::uint64_t handle_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
   void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);

@@ -4,8 +4,8 @@
 
 #include <cerrno>
 
+#include "mount/kernel/inode_lock.h"
 #include "mount/kernel/node_paths.h"
-#include "mount/page_cache/former_sizes.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {

@@ -23,8 +23,8 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxReplyThreadCount = 4096;
-constexpr std::uint64_t kMaxLoweringCount = 16;
-constexpr std::uint64_t kMaxBackgroundLoweringCount = 4;
+constexpr std::uint64_t kMaxShrinkCount = 16;
+constexpr std::uint64_t kMaxBackgroundShrinkCount = 4;
 constexpr Duration kPollInterval = 1ms;
 
 // The threads that are in call_as_application.
@@ -71,8 +71,8 @@ int write_size_notification(int device, std::uint64_t size, std::uint64_t node_i
 
 KernelCaller::KernelCaller(AsioEventLoop& loop)
     : loop_(loop),
-      lowering_permits_(loop, kMaxLoweringCount),
-      background_lowering_permits_(loop, kMaxBackgroundLoweringCount),
+      shrink_permits_(loop, kMaxShrinkCount),
+      background_shrink_permits_(loop, kMaxBackgroundShrinkCount),
       reply_threads_(loop, "reply-writer", kMaxReplyThreadCount),
       threads_(loop) {}
 

@@ -51,10 +51,11 @@ class KernelCaller {
   [[nodiscard]] std::size_t get_running_call_count() const { return running_count_; }
   [[nodiscard]] bool is_stalled(Duration timeout) const { return threads_.is_stalled(timeout); }
   [[nodiscard]] static bool is_own_thread(pid_t thread_id);
-  // The expiry of many watches must not start the threads of all their lowerings at once; see size_lowerer.h.
-  Semaphore& get_lowering_permits() { return lowering_permits_; }
-  // Limits the lowerings after an expiry for which no call waits, so that the others find a free permit.
-  Semaphore& get_background_lowering_permits() { return background_lowering_permits_; }
+  // The expiry of many watches must not start the threads of all their shrinks at once; see
+  // kernel_size_updater.h.
+  Semaphore& get_shrink_permits() { return shrink_permits_; }
+  // Limits the shrinks after an expiry for which no call waits, so that the others find a free permit.
+  Semaphore& get_background_shrink_permits() { return background_shrink_permits_; }
   // For blocking work that needs the descriptors of the process.
   WorkerPool& get_thread_pool() { return reply_threads_; }
 
@@ -121,8 +122,8 @@ class KernelCaller {
   bool is_detached_ = false;
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;
-  Semaphore lowering_permits_;
-  Semaphore background_lowering_permits_;
+  Semaphore shrink_permits_;
+  Semaphore background_shrink_permits_;
   WorkerPool reply_threads_;
   KernelThreadPool threads_;
 };

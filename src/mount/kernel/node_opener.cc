@@ -40,9 +40,13 @@ struct NodeOpener::Lookup {
 Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
                               std::shared_ptr<Lookup> lookup) {
   const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), inode_id = inode_id_,
-                                             detaches_mount, call] {
+                                             fuse_device = kernel_.get_device(), detaches_mount, call] {
     FileDescriptor node;
-    if (!detaches_mount) node = open_name(open_mount_root(mount_point), make_private_name(inode_id));
+    if (const FileDescriptor root = open_mount_root(mount_point); !root) {
+      node = open_name(open_new_mount(fuse_device, mount_point.device), make_private_name(inode_id));
+    } else if (!detaches_mount) {
+      node = open_name(root, make_private_name(inode_id));
+    }
     if (!node && !call->has_started) node = open_private_name(mount_point, inode_id, inode_id);
     if (node && !call->try_call(node) && !call->has_started)
       call->try_process_descriptors(mount_point, inode_id);

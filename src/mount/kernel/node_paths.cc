@@ -5,6 +5,7 @@
 #include <linux/openat2.h>
 #include <sys/mount.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
 #include <cerrno>
 #include <charconv>
@@ -60,6 +61,25 @@ FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
     if (errno == ESTALE) error_number = ESTALE;
   }
   errno = error_number;
+  return {};
+}
+
+// The kernel finds the superblock by its connection or block device. Without further options it creates none.
+FileDescriptor open_new_mount(int fuse_device, dev_t file_system_device) {
+  const bool has_block_device = major(file_system_device) != 0;
+  const std::string value =
+      has_block_device ? fmt::format("/dev/loop{}", minor(file_system_device)) : std::to_string(fuse_device);
+  // A block device's second mount must be as writable as its first.
+  for (const char* access_flag : {"rw", "ro"}) {
+    const FileDescriptor context(::fsopen(has_block_device ? "fuseblk" : "fuse", FSOPEN_CLOEXEC));
+    if (::fsconfig(context.get(), FSCONFIG_SET_STRING, has_block_device ? "source" : "fd", value.c_str(),
+                   0) != 0 ||
+        ::fsconfig(context.get(), FSCONFIG_SET_FLAG, access_flag, nullptr, 0) != 0 ||
+        ::fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0)
+      continue;
+    FileDescriptor root(::fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+    if (get_file_id(root.get(), "").first == file_system_device) return root;
+  }
   return {};
 }
 

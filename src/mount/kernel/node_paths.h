@@ -30,6 +30,9 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
                                  std::optional<InodeId> inode_id = std::nullopt,
                                  const std::function<bool(const FileDescriptor&)>& is_usable = nullptr);
+// Opens the root of a new, detached mount of the file system that `fuse_device` serves. It needs no path to
+// an existing mount, but fails unless the process may mount.
+FileDescriptor open_new_mount(int fuse_device, dev_t file_system_device);
 // Opens a file through each of its descriptors in /proc, which needs the lock of no directory of this mount.
 // Returns true as soon as `function` does.
 bool visit_process_descriptors(const MountPoint& mount_point, InodeId inode_id,

@@ -87,14 +87,15 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
     if (request.is_answered()) co_return {};
   }
   if (!is_direct_io(info)) {
-    const Status status = co_await cache.fill_pages(request, *handle->file, offset, length);
+    const Status status = co_await cache.get_filler().fill_pages(request, *handle->file, offset, length);
     record_cached_pages(*handle->inode);
     if (NodeState* node = nodes_.find_state(handle->node_id)) node->page_version = cache.get_page_version();
     co_return map_missing_inode(status);
   }
   // Such a kernel does not write back modified pages before a direct read.
   const PageRanges pages(get_pages(offset, length));
-  if (!can_map_direct_io_ && cache.allows_writable_mapping()) co_await cache.remove_accessed_pages(pages);
+  if (!can_map_direct_io_ && cache.allows_writable_mapping())
+    co_await cache.get_remover().remove_accessed_pages(pages);
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   if (request.is_answered()) co_return {};
   const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
@@ -174,7 +175,7 @@ Task<Result<std::size_t>> FileSystem::write_content(const Caller& caller, OpenDe
                                                     KernelWrite write) {
   SHOAL_CO_TRY(co_await check_locks(*handle.inode));
   SHOAL_CO_TRY(co_await clear_privilege_bits(caller, *handle.inode));
-  co_return co_await handle.inode->cache->write_content(*handle.file, std::move(write));
+  co_return co_await handle.inode->cache->get_write_path().write_content(*handle.file, std::move(write));
 }
 
 Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, std::uint64_t offset,
@@ -182,8 +183,8 @@ Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, s
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   const auto tracked_request = handle->inode->releases.track_request(handle_id);
   read_buffers_.record_writeback();
-  const Status status =
-      map_missing_inode(co_await handle->inode->cache->write_back(*handle->file, offset, content));
+  const Status status = map_missing_inode(
+      co_await handle->inode->cache->get_remover().write_back(*handle->file, offset, content));
   if (!status) {
     files_.get_writeback_errors().record_error(handle->inode->permissions.inode_id, status);
     // Without the barrier, only a failed WRITE makes syncfs fail.
@@ -199,8 +200,8 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
                                     Bytes content) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   const std::size_t length = content.size();
-  CachedFile& cache = *handle->inode->cache;
-  const WriteArrival arrival = cache.record_write_request(offset, length);
+  WritePath& write_path = handle->inode->cache->get_write_path();
+  const WriteArrival arrival = write_path.record_write_request(offset, length);
   const pid_t thread_id = request.get_thread_id();
   const MonotonicTime call_start_time = handle->slow_writes.take_start_time(thread_id, offset, loop_.now());
   KernelWrite write{.arrival = arrival,
@@ -217,9 +218,9 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
       may_append ? handle->inode->appends.run_append(std::move(unordered), length) : std::move(unordered);
   const Result<std::size_t> written_length = map_missing_inode(co_await ordered);
   if (!written_length) handle->inode->append_gatherer.record_failure(arrival);
-  co_await cache.finish_write(arrival, thread_id, !is_direct_io(info), static_cast<bool>(written_length));
+  co_await write_path.finish_write(arrival, thread_id, !is_direct_io(info),
+                                   written_length ? *written_length : 0);
   SHOAL_CO_TRY(written_length);
-  if (*written_length < length) cache.record_short_write(offset + *written_length);
   handle->slow_writes.record_write(thread_id, arrival.end, call_start_time, loop_.now());
   request.send_reply(fuse_reply_write, *written_length);
   co_return {};
@@ -233,7 +234,7 @@ Task<Status> FileSystem::allocate_range(Request& request, std::uint64_t handle_i
   SHOAL_CO_ASSIGN(const Attributes permissions, map_missing_inode(co_await get_permissions(handle->node_id)));
   files_.update_permissions(permissions);
   SHOAL_CO_TRY(co_await clear_privilege_bits(request.get_caller(), *handle->inode));
-  co_return map_missing_inode(co_await handle->inode->cache->allocate_range(
+  co_return map_missing_inode(co_await handle->inode->cache->get_write_path().allocate_range(
       *handle->file, request.get_thread_id(), offset, length, allocation_mode));
 }
 

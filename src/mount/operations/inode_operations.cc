@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/syscall.h>
 
@@ -26,7 +27,7 @@ Task<bool> may_follow_failed_write(EventLoop& loop, const CachedFile& cache, pid
 Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& caller, CachedFile& cache,
                                                InodeId inode_id, std::uint64_t size) {
   SHOAL_CO_ASSIGN(Attributes attributes, map_missing_inode(co_await client.get_attributes(inode_id)));
-  if (attributes.size == size && !cache.has_write_failed()) {
+  if (attributes.size == size && !cache.get_write_path().has_write_failed()) {
     SHOAL_CO_TRY(map_missing_inode(co_await posix::clear_privilege_bits(client, caller, attributes)));
     const AttributeChanges changes{.modification_time = kCurrentTime};
     SHOAL_CO_ASSIGN(attributes, map_missing_inode(co_await client.set_attributes(inode_id, changes)));
@@ -36,29 +37,7 @@ Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& cal
   co_return ErrorCode::kInterrupted;
 }
 
-Task<Result<Attributes>> prepare_attribute_reply(FileTable& files, pid_t thread_id, bool is_own,
-                                                 Attributes attributes) {
-  files.update_permissions(attributes);
-  SHOAL_CO_ASSIGN(attributes, co_await files.prepare_reply(thread_id, attributes));
-  if (const std::shared_ptr<CachedFile> file = files.find_cache(attributes.inode_id);
-      !is_own && file && file->is_raise_pending()) {
-    // The second call waits for that raise. If a later one is pending, the kernel discards the reply.
-    SHOAL_CO_ASSIGN(const Attributes newest, co_await files.prepare_reply(thread_id, attributes));
-    if (!file->is_raise_pending()) attributes = newest;
-  }
-  co_return attributes;
-}
-
 }  // namespace
-
-// For a handle that only lets a CachedFile control the kernel's size. It has no watch, so it costs no
-// request.
-Task<> FileSystem::close_after_truncation(std::uint64_t handle_id) {
-  co_await sleep_for(loop_, 2 * TruncationTracker::kResumeTimeout);
-  co_await truncations_.wait_for_truncation(files_.get_handle(handle_id)->node_id, /*thread_id=*/0);
-  files_.remove_handle(handle_id);
-  operation_finished_.notify_all();
-}
 
 // Sent for stat and before a permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
@@ -68,8 +47,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
   const std::shared_ptr<CachedFile> cache =
       is_own ? files_.find_cache(nodes_.get_inode_id(node_id)) : nullptr;
-  const bool is_lowering = cache && cache->is_lowering_thread(request.get_thread_id());
-  if (cache && (cache->is_probing_thread(request.get_thread_id()) ||
+  const bool is_shrinking = cache && cache->is_shrinking_thread(request.get_thread_id());
+  if (cache && (cache->get_remover().is_probing_thread(request.get_thread_id()) ||
                 sync_barrier_.is_syncing_thread(request.get_thread_id()))) {
     const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
     known = {.inode_id = nodes_.get_inode_id(node_id), .mode = mode, .uid = uid, .gid = gid};
@@ -85,8 +64,8 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
   if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
     co_await mover_.yield_to_move(request.get_thread_id(), node_id);
   Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
-  if (!is_lowering) {
-    const bool was_truncated = co_await truncations_.wait_for_truncation(node_id, request.get_thread_id());
+  if (!is_shrinking) {
+    const bool was_truncated = co_await truncations_.wait_for_truncation(node_id);
     if (was_truncated) attributes = co_await fetch_attributes(request, node_id);
   }
   SHOAL_CO_TRY(attributes);
@@ -98,14 +77,17 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
     if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
   // If a truncation begins before the caller resumes, stat reports the kernel's size instead of the reply's.
+  // So a closed file gets a handle that corrects the size.
   std::optional<std::uint64_t> handle_id;  // It stays open until the reply, so its iteration is the last.
+  const absl::Cleanup remove_handle = [&] {
+    if (handle_id) files_.remove_handle(*handle_id);
+  };
   do {
-    if (!is_own && files_.record_closed_size(*attributes))
-      handle_id = files_.add_handle(node_id, *attributes, O_RDONLY);
-    attributes = co_await prepare_attribute_reply(files_, request.get_thread_id(), is_own, *attributes);
-  } while (attributes && !is_own &&
-           files_.record_closed_size(*attributes));  // The file was closed meanwhile.
-  if (handle_id) tasks_.spawn(close_after_truncation(*handle_id));
+    if (files_.record_closed_size(*attributes)) handle_id = files_.add_internal_handle(node_id, *attributes);
+    files_.update_permissions(*attributes);
+    attributes = co_await files_.prepare_reply(request.get_thread_id(), *attributes,
+                                               has_handle ? SizeReplyUse::kFileAccess : SizeReplyUse::kStat);
+  } while (attributes && files_.record_closed_size(*attributes));  // The file was closed meanwhile.
   SHOAL_CO_ASSIGN(Attributes sent, std::move(attributes));
   const std::uint32_t link_count = link_counts_.get_applicable_count(node_id, sent.link_count);
   if (is_own) sent.link_count = link_count;
@@ -143,7 +125,7 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
   // The kernel applies the size in the reply to an empty SETATTR too.
   if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))
     co_return co_await get_attributes(request, node_id);
-  if (changes.size) truncations_.record_request(node_id, request.get_thread_id());
+  if (changes.size) truncations_.record_request(node_id);
   const Status status = co_await apply_attribute_changes(request, node_id, changes, handle_id.has_value());
   if (changes.size) truncations_.record_reply(node_id);
   co_return status;
@@ -154,16 +136,20 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
   posix::ChangedInode inode = make_changed_inode(request, node_id, is_open_for_writing);
   const pid_t thread_id = request.get_thread_id();
   const InodeId inode_id = nodes_.get_inode_id(node_id);
-  if (changes.size && !files_.find_cache(inode_id)) {
+  std::optional<std::uint64_t> handle_id;  // It lets a CachedFile order the truncation with other requests.
+  const absl::Cleanup remove_handle = [&] {
+    if (handle_id) files_.remove_handle(*handle_id);
+  };
+  if (changes.size) {
     const auto [mode, uid, gid] = nodes_.find_state(node_id)->sent_permissions;
     const Attributes permissions{.inode_id = inode_id, .mode = mode, .uid = uid, .gid = gid};
-    tasks_.spawn(close_after_truncation(files_.add_handle(node_id, permissions, O_RDONLY)));
+    handle_id = files_.add_internal_handle(node_id, permissions);
   }
-  files_.confirm_truncation(inode_id);
+  files_.confirm_earlier_callers(inode_id);
   const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
   // A later writeback would replace the requested time.
   if (cache && !changes.size && changes.modification_time.value_or(kCurrentTime) != kCurrentTime)
-    co_await cache->save_modified_pages();
+    co_await cache->get_remover().save_modified_pages();
   bool keeps_size = false;
   if (is_open_for_writing && changes.size && !request.is_repeated())
     keeps_size = co_await may_follow_failed_write(loop_, *cache, thread_id, *changes.size);
@@ -178,19 +164,19 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
     SHOAL_CO_ASSIGN(const Attributes current, co_await change);
     Task<Result<Attributes>> truncation = make_ready_task(Result<Attributes>(current));
     SHOAL_CO_ASSIGN(attributes,
-                    co_await cache->truncate_file(thread_id, std::move(truncation), current.size));
+                    co_await cache->get_write_path().truncate_file(std::move(truncation), current.size));
   } else if (cache && changes.size) {
-    SHOAL_CO_ASSIGN(attributes, co_await cache->truncate_file(thread_id, std::move(change), *changes.size));
+    SHOAL_CO_ASSIGN(attributes,
+                    co_await cache->get_write_path().truncate_file(std::move(change), *changes.size));
   } else {
     SHOAL_CO_ASSIGN(attributes, co_await change);
     SHOAL_CO_ASSIGN(attributes, co_await files_.prepare_reply(thread_id, attributes));
   }
-  files_.record_unconditional_reply(inode_id, thread_id);
   if (reply_attributes(request, attributes)) {
+    files_.record_unconditional_reply(inode_id, thread_id, /*is_truncation=*/changes.size.has_value());
     permissions_.record_applied_permissions(node_id, attributes, thread_id);
-    if (cache) cache->record_sent_size();
   } else if (cache) {
-    cache->record_unsent_size();
+    cache->get_updater().schedule_update();
   }
   co_return {};
 }

@@ -93,8 +93,6 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   files_.update_permissions(attributes);
   create_conflicts_.record_found_name(thread.thread_id, location);
   lookup_history_.record_lookup(thread, location, node_id);
-  // A reply that changes the size makes its caller remove pages, possibly after another thread's open.
-  if (files_.record_closed_size(attributes)) kernel_.invalidate_attributes(node_id);
   const Result<Attributes> sent = co_await files_.prepare_reply(thread.thread_id, attributes);
   if (!sent) forget_node(node_id, 1);
   SHOAL_CO_TRY(sent);

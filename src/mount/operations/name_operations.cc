@@ -42,7 +42,7 @@ Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocat
     SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
     SHOAL_CO_ASSIGN(attributes, co_await posix::create_link(client_, request.get_caller(), source, name));
   }
-  files_.confirm_truncation(source.inode_id);
+  files_.confirm_earlier_callers(source.inode_id);
   SHOAL_CO_ASSIGN(const Attributes sent, co_await files_.prepare_reply(request.get_thread_id(), attributes));
   files_.record_unconditional_reply(source.inode_id, request.get_thread_id());
   nodes_.count_lookup(node_id);

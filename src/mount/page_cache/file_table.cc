@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "client/file_status.h"
+#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -12,9 +13,11 @@ namespace {
 constexpr std::size_t kMaxConcurrentRemovalCount = 16;
 
 Task<Status> remove_all_pages(std::shared_ptr<CachedFile> cache) {
-  co_await cache->revoke_writable_pages();
+  co_await cache->get_remover().revoke_writable_pages();
   co_return {};
 }
+
+Task<> keep_closed_cache(std::shared_ptr<CachedFile> cache) { co_await cache->wait_for_size_effects(); }
 
 }  // namespace
 
@@ -27,11 +30,13 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   std::shared_ptr<OpenInode>& inode = inodes_[inode_id];
   if (!inode) {
     inode = std::make_shared<OpenInode>(kernel_, permissions.inode_id);
-    const auto history = reply_histories_.find(inode_id);
-    inode->cache = std::make_shared<CachedFile>(
-        kernel_, client_, inode_id,
-        history != reply_histories_.end() ? history->second : ReplyHistory{.may_be_greater = true});
-    if (are_writable_fills_stopped_) inode->cache->stop_writable_fills();
+    NodeAttributes node = nodes_.contains(inode_id) ? nodes_.at(inode_id) : NodeAttributes();
+    if (!node.kernel_size) {
+      node.kernel_size = std::make_shared<KernelSize>(0);
+      node.kernel_size->record_unknown_size();
+    }
+    inode->cache = std::make_shared<CachedFile>(kernel_, client_, inode_id, std::move(node));
+    if (are_writable_fills_stopped_) inode->cache->get_filler().stop_writable_fills();
   }
   inode->permissions = permissions;
   inode->cache->add_handle(flags);
@@ -46,13 +51,21 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
   return last_handle_id_;
 }
 
+std::uint64_t FileTable::add_internal_handle(NodeId node_id, const Attributes& permissions) {
+  const auto inode = inodes_.find(permissions.inode_id);
+  return add_handle(node_id, inode == inodes_.end() ? permissions : inode->second->permissions, O_PATH);
+}
+
 void FileTable::remove_handle(std::uint64_t handle_id) {
   const OpenDescription& handle = *get_handle(handle_id);
-  if (const auto history = reply_histories_.find(handle.inode->permissions.inode_id);
-      history != reply_histories_.end() && handle.inode->handle_count == 1)
-    history->second = handle.inode->cache->get_reply_history();
   handle.inode->releases.remove_handle(handle_id);
-  handle.inode->cache->remove_handle(handle.open_flags);
+  if (std::optional<NodeAttributes> closed = handle.inode->cache->remove_handle(handle.open_flags)) {
+    // The kernel may have forgotten the node, and then looked up another.
+    if (const InodeId inode_id = handle.inode->permissions.inode_id;
+        find_kernel_size(inode_id) == closed->kernel_size.get())
+      nodes_[inode_id] = std::move(*closed);
+    closed_caches_.spawn(keep_closed_cache(handle.inode->cache));
+  }
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   if (handle.inode->handle_count == 0)
     writeback_errors_.remove_reported_error(handle.inode->permissions.inode_id);
@@ -69,50 +82,52 @@ std::shared_ptr<CachedFile> FileTable::find_cache(InodeId inode_id) const {
   return inode == inodes_.end() ? nullptr : inode->second->cache;
 }
 
-Task<Result<Attributes>> FileTable::prepare_reply(pid_t thread_id, Attributes attributes) {
+KernelSize* FileTable::find_kernel_size(InodeId inode_id) const {
+  const auto node = nodes_.find(inode_id);
+  return node == nodes_.end() ? nullptr : node->second.kernel_size.get();
+}
+
+Task<Result<Attributes>> FileTable::prepare_reply(pid_t thread_id, Attributes attributes, SizeReplyUse use) {
   if (!S_ISREG(attributes.mode)) co_return attributes;
-  if (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id)) {
+  Attributes sent = attributes;
+  while (const std::shared_ptr<CachedFile> cache = find_cache(attributes.inode_id)) {
     const auto needs_watch = [&] {
       return !cache->may_send_size() && !KernelCaller::is_own_thread(thread_id);
     };
-    do {
-      if (needs_watch()) SHOAL_CO_TRY(map_missing_inode(co_await cache->renew_watch()));
-      attributes = co_await cache->prepare_reply(thread_id, attributes);
-    } while (needs_watch());
+    if (needs_watch()) SHOAL_CO_TRY(map_missing_inode(co_await cache->renew_watch()));
+    SHOAL_CO_ASSIGN(sent, co_await cache->get_updater().prepare_reply(thread_id, attributes, use));
+    if (find_cache(attributes.inode_id) == cache && !needs_watch()) co_return sent;
   }
-  record_closed_size(attributes);
-  co_return attributes;
+  // A reply that changes the size makes its caller remove pages, possibly after another thread's open.
+  if (record_closed_size(sent)) kernel_.caller.invalidate_attributes(sent.inode_id);
+  sent.size = find_kernel_size(sent.inode_id)->get_target();
+  co_return sent;
 }
 
 bool FileTable::record_closed_size(const Attributes& attributes) {
   if (!S_ISREG(attributes.mode)) return false;
+  NodeAttributes& node = nodes_[attributes.inode_id];
   // The kernel applies the first reply for a node.
-  ReplyHistory* history =
-      &reply_histories_.try_emplace(attributes.inode_id, ReplyHistory{.size = attributes.size}).first->second;
+  if (!node.kernel_size) node.kernel_size = std::make_shared<KernelSize>(attributes.size);
   if (inodes_.contains(attributes.inode_id)) return false;
-  const std::uint64_t older_size =
-      attributes.version < history->version ? attributes.size : std::exchange(history->size, attributes.size);
-  history->version = std::max(history->version, attributes.version);
-  history->change_time = attributes.change_time;
-  // It discards the replies from now on, until a handle corrects the size.
-  if (older_size != history->size && !history->may_be_smaller && !history->may_be_greater)
-    history->other_sizes.push_back(older_size);
-  history->may_be_smaller |= older_size < history->size;
-  history->may_be_greater |= older_size > history->size;
-  return history->may_be_smaller || history->may_be_greater;
+  KernelSize& size = *node.kernel_size;
+  if (attributes.version >= node.version) size.set_target(attributes.size);
+  node.version = std::max(node.version, attributes.version);
+  node.change_time = attributes.change_time;
+  if (const std::optional<pid_t> thread_id = size.find_assigning_thread();
+      thread_id && !size.is_exact() && has_applied_reply(*thread_id))
+    size.confirm_idle_thread(*thread_id);
+  return !size.is_exact();
 }
 
-void FileTable::confirm_truncation(InodeId inode_id) {
-  if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id)) cache->confirm_truncation();
-  if (const auto history = reply_histories_.find(inode_id); history != reply_histories_.end())
-    history->second.truncating_thread_id.reset();
+void FileTable::confirm_earlier_callers(InodeId inode_id) {
+  if (KernelSize* size = find_kernel_size(inode_id)) size->confirm_callers();
 }
 
-void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id) {
+void FileTable::record_unconditional_reply(InodeId inode_id, pid_t thread_id, bool is_truncation) {
+  if (KernelSize* size = find_kernel_size(inode_id)) size->record_assignment_reply(thread_id, is_truncation);
   if (const std::shared_ptr<CachedFile> cache = find_cache(inode_id))
-    cache->record_unconditional_reply(thread_id);
-  if (const auto history = reply_histories_.find(inode_id); history != reply_histories_.end())
-    history->second.truncating_thread_id = thread_id;
+    cache->get_write_path().clear_write_failure();
 }
 
 FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
@@ -124,7 +139,7 @@ FileLocks& FileTable::get_locks(std::uint64_t handle_id) {
           return inode.releases.wait_for_releases(kernel, node_id);
         });
   }
-  inode.cache->set_locks(*inode.locks);
+  inode.cache->get_filler().set_locks(*inode.locks);
   return *inode.locks;
 }
 
@@ -132,7 +147,7 @@ Task<> FileTable::revoke_writable_pages() {
   are_writable_fills_stopped_ = true;
   std::vector<Task<Status>> removals;
   for (const auto& [inode_id, inode] : inodes_) {
-    inode->cache->stop_writable_fills();
+    inode->cache->get_filler().stop_writable_fills();
     if (inode->cache->allows_writable_mapping()) removals.push_back(remove_all_pages(inode->cache));
   }
   co_await await_all(kernel_.loop, std::move(removals), kMaxConcurrentRemovalCount);
@@ -141,7 +156,7 @@ Task<> FileTable::revoke_writable_pages() {
 void FileTable::record_disconnection() {
   for (const auto& [handle_id, handle] : handles_) {
     if ((handle->open_flags & O_ACCMODE) == O_RDWR && !handle->is_released)
-      handle->inode->cache->record_disconnection();
+      handle->inode->cache->get_remover().record_disconnection();
   }
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <memory>
 #include <vector>
@@ -60,6 +59,8 @@ class FileTable {
   FileTable(const KernelAccess& kernel, Client& client);
 
   std::uint64_t add_handle(NodeId node_id, const Attributes& permissions, int flags);
+  // Adds a handle that only keeps the file's CachedFile. It has no watch, and cannot read or write.
+  std::uint64_t add_internal_handle(NodeId node_id, const Attributes& permissions);
   // The result is shared, because a killed caller's read may outlive its handle.
   std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
@@ -74,16 +75,18 @@ class FileTable {
   [[nodiscard]] std::shared_ptr<OpenInode> find_inode(InodeId inode_id) const;
   [[nodiscard]] std::shared_ptr<CachedFile> find_cache(InodeId inode_id) const;
   // Every reply with a regular file's attributes sends the result, without suspending again.
-  // Fails if the file is open and its watch cannot be renewed.
-  Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes);
+  // Fails if the file is open and its watch cannot be renewed, and as CacheUpdater::prepare_reply does.
+  Task<Result<Attributes>> prepare_reply(pid_t thread_id, Attributes attributes,
+                                         SizeReplyUse use = SizeReplyUse::kUpdateInode);
   // Call it once the kernel has forgotten the inode.
-  void forget_inode(InodeId inode_id) { reply_histories_.erase(inode_id); }
+  void forget_inode(InodeId inode_id) { nodes_.erase(inode_id); }
   // Returns true for a closed regular file whose size in the kernel may differ from that in `attributes`.
   // Adding a handle then makes prepare_reply correct it.
   bool record_closed_size(const Attributes& attributes);
-  // As in CachedFile, but also for a closed file.
-  void confirm_truncation(InodeId inode_id);
-  void record_unconditional_reply(InodeId inode_id, pid_t thread_id);
+  // Call it for a request whose caller holds the inode's lock.
+  void confirm_earlier_callers(InodeId inode_id);
+  // For SETATTR and LINK, whose size the kernel applies even if it has been raised meanwhile.
+  void record_unconditional_reply(InodeId inode_id, pid_t thread_id, bool is_truncation = false);
 
   // Has no effect unless the inode is open.
   void update_permissions(const Attributes& permissions);
@@ -94,14 +97,17 @@ class FileTable {
       const;
 
  private:
+  [[nodiscard]] KernelSize* find_kernel_size(InodeId inode_id) const;
+
   KernelAccess kernel_;
   Client& client_;
-  absl::node_hash_map<InodeId, ReplyHistory> reply_histories_;  // Of the regular files that have a node.
+  absl::flat_hash_map<InodeId, NodeAttributes> nodes_;  // Of the regular files that have a node.
   bool are_writable_fills_stopped_ = false;
   WritebackErrors writeback_errors_;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;
+  TaskScope closed_caches_;
 };
 
 }  // namespace shoal

@@ -13,6 +13,10 @@ PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length) {
   return get_pages(begin, (offset - begin + length + page_size - 1) / page_size * page_size);
 }
 
+PageRange get_padding(std::uint64_t size) {
+  return {size, size == 0 ? 0 : get_kernel_pages(size - 1, 1).upper()};
+}
+
 KernelFile::KernelFile(const KernelAccess& kernel, InodeId inode_id)
     : kernel_(kernel),
       inode_id_(inode_id),
@@ -36,10 +40,6 @@ Task<> KernelFile::remove_pages(PageRanges pages) {
   if (watchdog_entry_) co_await pages_.remove_pages(std::move(pages));
 }
 
-Task<> KernelFile::raise_size(std::uint64_t size) {
-  if (watchdog_entry_) co_await kernel_.caller.raise_size(inode_id_, size);
-}
-
 void KernelFile::set_expiry_time(MonotonicTime expiry_time) {
   expiry_time_ = expiry_time;
   if (watchdog_entry_) watchdog_entry_->expiry_time = expiry_time;
@@ -56,6 +56,8 @@ void KernelFile::set_size_use(SizeUse use, std::uint64_t size, PageRange cached_
 bool KernelFile::is_size_current_at(MonotonicTime time) const {
   return !watchdog_entry_ || (time - kSizeGracePeriod < expiry_time_ && !has_size_expired());
 }
+
+bool KernelFile::may_send_size() const { return is_size_current_at(kernel_.loop.now() + kSizeGracePeriod); }
 
 bool KernelFile::has_size_expired() const {
   return watchdog_entry_ && watchdog_entry_->size_state != WatchdogEntry::SizeState::kCurrent;

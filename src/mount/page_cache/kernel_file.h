@@ -17,6 +17,8 @@ struct KernelAccess {
 
 // Returns the kernel's pages that hold a range. They can be larger than those of a lease.
 PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFileSize);
+// Returns the bytes of the last page that lie beyond `size`.
+PageRange get_padding(std::uint64_t size);
 
 class KernelFile {
  public:
@@ -28,13 +30,14 @@ class KernelFile {
 
   [[nodiscard]] bool may_have_pages(PageRange pages) const;
   Task<> remove_pages(PageRanges pages);
-  Task<> raise_size(std::uint64_t size);
 
   void set_expiry_time(MonotonicTime expiry_time);
   void set_size_use(SizeUse use, std::uint64_t size, PageRange cached_pages);
   [[nodiscard]] MonotonicTime get_expiry_time() const { return expiry_time_; }
   // True if the watchdog leaves the size alone until `time`.
   [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;
+  // False if a caller could take the watchdog's size for that of a reply, or a reply could replace it.
+  [[nodiscard]] bool may_send_size() const;
   // True from the watchdog's expiry of the size until take_watchdog_raise.
   [[nodiscard]] bool has_size_expired() const;
   // True while the mount reads the requests that were queued before that expiry.

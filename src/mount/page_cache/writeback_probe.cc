@@ -10,7 +10,7 @@
 #include <cerrno>
 
 #include "base/common/units.h"
-#include "mount/page_cache/former_sizes.h"
+#include "mount/kernel/inode_lock.h"
 
 namespace shoal {
 namespace {
@@ -54,14 +54,13 @@ void WritebackProbe::record_writeback(PageRange pages) {
 // Only the holder of the inode's lock holds copies back. A truncation releases them as it applies its reply,
 // and then keeps the lock while it waits for pages, whose READs can wait for this probe.
 Task<bool> WritebackProbe::wait_for_released_copies(TruncationCheck has_truncation_ended) {
-  const MonotonicTime start_time = loop_.now();
   std::optional<bool> has_acquired_lock;
   const auto acquire_lock = [&]() -> Task<> {
     has_acquired_lock = co_await opener_.call_with_node(acquire_and_release_lock);
   };
   TaskScope acquisition;
   acquisition.spawn(acquire_lock());
-  while (!has_acquired_lock && !has_truncation_ended(start_time)) co_await sleep_for(loop_, kPollInterval);
+  while (!has_acquired_lock && !has_truncation_ended()) co_await sleep_for(loop_, kPollInterval);
   co_return has_acquired_lock.value_or(true);
 }
 

@@ -24,8 +24,8 @@ class WritebackProbe {
   // The mount answers the probe's OPEN with direct I/O and this handle, which is in no FileTable.
   static constexpr std::uint64_t kHandleId = UINT64_MAX - 1;
 
-  // True if a truncation was answered after the given time, and its caller has applied the reply.
-  using TruncationCheck = std::function<bool(MonotonicTime)>;
+  // True if a truncation was answered after the start of the probe, and its caller has applied the reply.
+  using TruncationCheck = std::function<bool()>;
 
   WritebackProbe(EventLoop& loop, KernelCaller& kernel, NodeOpener& opener)
       : loop_(loop), kernel_(kernel), opener_(opener) {}

@@ -1,14 +1,13 @@
 #include "mount/watchdog/append_blocker.h"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <sys/syscall.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <memory>
 #include <utility>
 
+#include "mount/kernel/inode_lock.h"
 #include "mount/procfs/process_scan.h"
 #include "mount/procfs/system_call.h"
 
@@ -76,10 +75,8 @@ Task<> AppendBlocker::hold_lock(InodeId inode_id, std::filesystem::path descript
                                            attempt = attempts_.at(inode_id)] {
     const FileDescriptor file(::open(descriptor_path.c_str(), O_PATH | O_CLOEXEC));
     if (get_file_id(file.get(), "") != file_id) return 0;
-    const std::string own_path = fmt::format("/proc/thread-self/fd/{}", file.get());
     attempt->thread_id = ::gettid();
-    // Under the lock, the kernel checks the permissions. No file has an attribute in this namespace.
-    ::removexattr(own_path.c_str(), "shoal.none");
+    get_attributes_under_lock(file);
     attempt->thread_id = 0;
     return 0;
   };

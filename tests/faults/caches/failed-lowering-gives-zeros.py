@@ -1,7 +1,8 @@
-"""sendfile must end at the end of the file, although the mount cannot lower the size that its watchdog has raised.
+"""sendfile must end at the end of the file, although no path leads to the file whose size the watchdog has raised.
 
 The READs precede the raise, so their replies lower no size. The mount may not use the test's descriptors in /proc, and
-is lazily unmounted. With --locked, its root is locked instead. With --control, the mount can reach the files.
+is lazily unmounted. With --locked, its root is locked instead: the last page must then be refused with EBUSY until the
+lock is released. With --control, the mount can reach the files.
 """
 # Properties: seconds=12 timeout=300 variant=locked
 import os
@@ -11,8 +12,10 @@ import sys
 from harness import IS_CONTROL, DirectoryLock, LocalCluster, require_within, run_command, run_test, write_file
 from harness.blocked_copy import start_blocked_copies
 from harness.kernel_size import has_size_expired
+from harness.races import try_send_file
 
 FILE_COUNT, FILE_SIZE = 12, 20_000
+LAST_PAGE_OFFSET = FILE_SIZE - FILE_SIZE % os.sysconf("SC_PAGESIZE")
 
 
 def check_copies():
@@ -36,6 +39,13 @@ def check_copies():
     require_within(lambda: all(map(has_size_expired, descriptors)), 60, "the watchdog has raised every size")
     os.kill(mount.process_id, signal.SIGCONT)
     results = {copy.exception(120) or copy.result() for copy in copies}
+    if "--locked" in sys.argv and not IS_CONTROL:
+        last_pages = {try_send_file(descriptor, LAST_PAGE_OFFSET) for descriptor in descriptors}
+        if (results, last_pages) != ({LAST_PAGE_OFFSET}, {None}):
+            return f"sendfile gave {results}, expected {LAST_PAGE_OFFSET} and then EBUSY"
+        lock.release()
+        require_within(lambda: all(try_send_file(file, LAST_PAGE_OFFSET) for file in descriptors), 10, "EBUSY ends")
+        results = {len(try_send_file(descriptor)) for descriptor in descriptors}
     return results != {FILE_SIZE} and f"sendfile gave {results}, expected FILE_SIZE={FILE_SIZE}"
 
 

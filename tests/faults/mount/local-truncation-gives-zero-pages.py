@@ -7,39 +7,28 @@ With --control there are no truncations. With --hidden-caller the callers are ou
 import os
 import random
 import sys
-import threading
-import time
 
 from harness import IS_CONTROL, LocalCluster, log, require, run_test
 from harness.races import repeat_calls, try_send_file
 
 FILE_COUNT = 6
-# The mount waits this long for a truncating thread to apply its reply. Zeros after a longer stall are a known issue.
-RESUME_TIMEOUT_SECONDS = 0.05
 
 
 class TruncatedFile:
     def __init__(self, path):
         self.appender = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT)
         self.truncator, self.reader = os.open(path, os.O_WRONLY), os.open(path, os.O_RDONLY)
-        self.truncation_lock, self.slow_truncation_end_time, self.checked_call_count = threading.Lock(), 0, 0
+        self.checked_call_count = 0
 
     def truncate_file(self):
-        with self.truncation_lock:
-            start_time = time.monotonic()
-            os.ftruncate(self.truncator, 0)
-            if (end_time := time.monotonic()) - start_time >= RESUME_TIMEOUT_SECONDS:
-                self.slow_truncation_end_time = end_time
+        os.ftruncate(self.truncator, 0)
 
     def append_and_check(self, violations):
         os.write(self.appender, b"x" * random.randrange(1, 9000))
-        start_time = time.monotonic()
         content = try_send_file(self.reader)
         self.checked_call_count += bool(content)
         if content and 0 in content:
-            with self.truncation_lock:
-                if self.slow_truncation_end_time < start_time:
-                    violations.append(f"zero_count={content.count(0)} of length={len(content)}")
+            violations.append(f"zero_count={content.count(0)} of length={len(content)}")
 
 
 def check_sendfile():

@@ -1,7 +1,6 @@
 #include "mount/page_cache/truncation_tracker.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include "base/runtime/asio_event_loop.h"
 
@@ -11,10 +10,9 @@ namespace {
 class TruncationTrackerTest : public testing::Test {
  protected:
   static constexpr NodeId kNodeId = 7;
-  static constexpr pid_t kOtherThreadId = 0;
 
-  bool wait_for_truncation(NodeId node_id, pid_t thread_id) {
-    return loop_.run_until_complete(tracker_.wait_for_truncation(node_id, thread_id));
+  bool wait_for_truncation(NodeId node_id) {
+    return loop_.run_until_complete(tracker_.wait_for_truncation(node_id));
   }
 
   AsioEventLoop loop_;
@@ -22,32 +20,31 @@ class TruncationTrackerTest : public testing::Test {
   Timer timer_{loop_};
 };
 
-// The test's own thread is runnable whenever the tracker examines it.
-TEST_F(TruncationTrackerTest, WaitsForTheReplyAndThenForARunnableCaller) {
-  tracker_.record_request(kNodeId, ::gettid());
-  MonotonicTime reply_time = MonotonicTime::max();
+TEST_F(TruncationTrackerTest, WaitsForTheReply) {
+  tracker_.record_request(kNodeId);
+  bool is_answered = false;
   timer_.start(5ms, [&] {
-    reply_time = loop_.now();
+    is_answered = true;
     tracker_.record_reply(kNodeId);
   });
-  EXPECT_TRUE(wait_for_truncation(kNodeId, kOtherThreadId));
-  EXPECT_GE(loop_.now() - reply_time, TruncationTracker::kResumeTimeout);
+  EXPECT_TRUE(wait_for_truncation(kNodeId));
+  EXPECT_TRUE(is_answered);
 }
 
-TEST_F(TruncationTrackerTest, DelaysNeitherOtherNodesNorTheCaller) {
-  tracker_.record_request(kNodeId, ::gettid());
-  EXPECT_FALSE(wait_for_truncation(kNodeId + 1, kOtherThreadId));
+TEST_F(TruncationTrackerTest, DelaysNeitherOtherNodesNorLaterRequests) {
+  tracker_.record_request(kNodeId);
+  EXPECT_FALSE(wait_for_truncation(kNodeId + 1));
   tracker_.record_reply(kNodeId);
-  EXPECT_FALSE(wait_for_truncation(kNodeId, ::gettid()));
+  EXPECT_FALSE(wait_for_truncation(kNodeId));
 }
 
 TEST_F(TruncationTrackerTest, LaterTruncationsDoNotProlongTheWait) {
-  tracker_.record_request(kNodeId, ::gettid());
+  tracker_.record_request(kNodeId);
   timer_.start(5ms, [&] {
     tracker_.record_reply(kNodeId);
-    tracker_.record_request(kNodeId, ::gettid());
+    tracker_.record_request(kNodeId);
   });
-  EXPECT_TRUE(wait_for_truncation(kNodeId, kOtherThreadId));
+  EXPECT_TRUE(wait_for_truncation(kNodeId));
 }
 
 }  // namespace

@@ -1,0 +1,88 @@
+// The state that the parts of a CachedFile share.
+#pragma once
+
+#include <list>
+#include <memory>
+
+#include "client/cache/page_lease.h"
+#include "client/client.h"
+#include "mount/kernel/node_opener.h"
+#include "mount/kernel/request.h"
+#include "mount/page_cache/file_activities.h"
+#include "mount/page_cache/kernel_file.h"
+#include "mount/page_cache/kernel_size.h"
+
+namespace shoal {
+
+// The period of the checks for a proof that arrives with no event.
+constexpr Duration kProofPollInterval = 200us;
+
+struct HandleCounts {
+  // `flags` are those of open. `delta` is 1 or -1.
+  void add_handles(int flags, int delta);
+
+  std::int64_t total = 0;
+  std::int64_t readable = 0;
+  std::int64_t writable = 0;
+  std::int64_t read_write = 0;
+  std::int64_t append = 0;
+};
+
+// A READ into the page cache. The kernel has locked `pages` until `request` is answered.
+struct PendingFill {
+  PageRange pages;
+  Request* request;
+  std::optional<MonotonicTime> blocking_since = std::nullopt;  // When it was first seen beside a shrink.
+};
+
+struct FileState {
+  FileState(const KernelAccess& kernel_access, Client& volume_client, InodeId file_id,
+            std::shared_ptr<KernelSize> size);
+
+  // Sends no request if the watch is valid. If the server refuses it, this still adds the attributes.
+  Task<Status> renew_watch(bool reads_content = false) const;
+
+  [[nodiscard]] std::uint64_t get_size() const { return kernel_size->get_target(); }
+  // Before a greater `size`, the kernel must have no page from the former size on.
+  void set_size(std::uint64_t size);
+  void add_writable_pages(PageRange pages);
+  // Call it after a change of the handles or of has_appended.
+  void update_watchdog_entry();
+
+  [[nodiscard]] bool allows_writable_mapping() const { return handles.read_write != 0; }
+  [[nodiscard]] bool has_appenders() const { return handles.append != 0 || has_appended; }
+
+  ActivityGuard start_activity(Activity type, PageRange pages);
+  // True while a change by this mount may raise the size.
+  [[nodiscard]] bool is_extending_file() const;
+  [[nodiscard]] bool is_truncating_file() const { return activities.has_activity(Activity::kTruncation); }
+  // True while a change by this mount may modify `pages`, or move the end of the file out of them.
+  [[nodiscard]] bool is_changing_pages(PageRange pages) const;
+  // Returns the pages of the unanswered READs.
+  [[nodiscard]] PageRanges get_locked_pages() const;
+
+  EventLoop& loop;
+  KernelCaller& kernel;
+  Client& client;
+  InodeId inode_id;
+  std::weak_ptr<FileCache> cache;
+  std::shared_ptr<PageLease> lease;
+  // It outlives the last handle, and then belongs to the file's next CachedFile.
+  std::shared_ptr<KernelSize> kernel_size;
+  KernelFile kernel_file;
+  NodeOpener opener;
+  Notifier changed;
+  FileActivities activities{changed};
+  std::list<PendingFill> pending_fills;
+
+  HandleCounts handles;
+  Attributes attributes;  // The newest.
+  std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content;
+  PageRange writable_pages;  // Includes every page that a mapping can have modified.
+  bool has_filled = false;
+  bool may_have_changed = false;  // Since the file was opened.
+  bool has_appended = false;      // Neither fcntl nor RWF_APPEND shows in the flags of open.
+  bool allows_cached_writes = false;
+};
+
+}  // namespace shoal
