@@ -40,6 +40,8 @@ class Leader {
   // differ and none has a majority, the group serves nothing until a later comparison finds one.
   // The unverified copies `copy_ids` decide no difference between voters.
   void handle_comparison(const pb::ReplicaComparison& comparison, const absl::btree_set<MemberId>& copy_ids);
+  // Logs `description`, and starts a comparison.
+  void report_inconsistency(std::string_view description);
   [[nodiscard]] bool has_checksum_mismatch() const { return has_checksum_mismatch_; }
   // True if write checksums differ, and the live voters that agree with this one are no quorum.
   [[nodiscard]] bool lacks_checksum_quorum() const;

@@ -42,9 +42,13 @@ void Leader::check_write_checksum(RemoteMember& member, const wire::WriteChecksu
   if (!node_.applier.get_checksums().differs_from(checksum)) return;
   member.contact.has_other_checksum = true;
   if (!comparison_.empty()) return;
-  node_.loop.get_logger().error("raft: {} has another write checksum: first_index={} last_index={}",
-                                member.replicator.get_member().name(), checksum.previous_index() + 1,
-                                checksum.last_index());
+  report_inconsistency(fmt::format("{} has another write checksum: first_index={} last_index={}",
+                                   member.replicator.get_member().name(), checksum.previous_index() + 1,
+                                   checksum.last_index()));
+}
+
+void Leader::report_inconsistency(std::string_view description) {
+  node_.loop.get_logger().error("raft: {}", description);
   node_.comparison.record_checksum_mismatch();
   has_checksum_mismatch_ = true;
   start_comparison();

@@ -3,6 +3,7 @@
 #include "raft/blob_repair.h"
 #include "raft/divergence.h"
 #include "raft/revival.h"
+#include "raft/write_confirmation.h"
 #include "rpc/message_codec.h"
 
 namespace shoal::raft {
@@ -150,6 +151,9 @@ void Node::dispatch(Packet packet, ReplyPath path) {
       break;
     case wire::Envelope::kBlobRequest:
       spawn(serve_blob(*this, envelope.blob_request().key(), std::move(path)));
+      break;
+    case wire::Envelope::kWriteChecksumRequest:
+      spawn(serve_write_checksum(*this, envelope.write_checksum_request(), std::move(path)));
       break;
     case wire::Envelope::kDigestRequest: {
       Packet reply;

@@ -4,6 +4,7 @@
 #include "raft/node.h"
 #include "raft/revival.h"
 #include "raft/status.h"
+#include "raft/write_confirmation.h"
 
 namespace shoal {
 namespace {
@@ -145,6 +146,14 @@ void Replica::add_high_water_mark(const pb::HighWaterMark& mark) { node_->rejoin
 
 Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
   return node_->comparison.compare_replicas(scrub);
+}
+
+Task<Status> Replica::confirm_writes(std::uint64_t previous_index) {
+  return raft::confirm_writes(*node_, previous_index);
+}
+
+void Replica::report_inconsistency(const Error& error) {
+  if (node_->leader) node_->leader->report_inconsistency(error.message);
 }
 
 Future<Result<std::any>> Replica::propose_empty_entry() {

@@ -82,6 +82,11 @@ class ReplicatedLog {
   [[nodiscard]] virtual bool has_diverged() const = 0;
   // Returns once reading the Store is linearizable with respect to this call, or fails with kNotLeader.
   virtual Task<Status> confirm_leadership() = 0;
+  // Returns once another voter, if there is one, has applied the entries after `previous_index` that are
+  // applied here, with the same writes. Otherwise fails with kUnavailable. It costs one round trip.
+  virtual Task<Status> confirm_writes(std::uint64_t previous_index) = 0;
+  // Reports that reads of the Store contradict each other. A leader then compares the members' states.
+  virtual void report_inconsistency(const Error& error) = 0;
 
   [[nodiscard]] virtual std::uint64_t get_term() const = 0;
   // Nanoseconds since the Unix epoch, which one member's wrong clock does not affect. Only for a leader.

@@ -40,10 +40,16 @@ wire::WriteChecksum WriteChecksums::compute_checksum(LogIndex min_index) const {
   return checksum;
 }
 
+std::optional<std::uint32_t> WriteChecksums::find_checksum(LogIndex previous_index,
+                                                           LogIndex last_index) const {
+  if (previous_index < previous_index_ || previous_index >= last_index || last_index > get_last_index())
+    return std::nullopt;
+  return sum_range(previous_index, last_index);
+}
+
 bool WriteChecksums::differs_from(const wire::WriteChecksum& checksum) const {
-  return previous_index_ <= checksum.previous_index() && checksum.previous_index() < checksum.last_index() &&
-         checksum.last_index() <= get_last_index() &&
-         checksum.value() != sum_range(checksum.previous_index(), checksum.last_index());
+  const std::optional<std::uint32_t> value = find_checksum(checksum.previous_index(), checksum.last_index());
+  return value && *value != checksum.value();
 }
 
 }  // namespace shoal::raft

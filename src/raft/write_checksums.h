@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 
 #include "raft/entries.h"
 
@@ -20,6 +21,9 @@ class WriteChecksums {
   [[nodiscard]] LogIndex get_min_request_index() const;
   // Covers the known entries after `min_index`, which may be none.
   [[nodiscard]] wire::WriteChecksum compute_checksum(LogIndex min_index) const;
+  // Covers exactly (previous_index, last_index]. Absent if that is empty, or if a part of it is unknown.
+  [[nodiscard]] std::optional<std::uint32_t> find_checksum(LogIndex previous_index,
+                                                           LogIndex last_index) const;
   // False if a part of its range is unknown.
   [[nodiscard]] bool differs_from(const wire::WriteChecksum& checksum) const;
 

@@ -123,6 +123,8 @@ struct StorageStatistics {
   std::uint64_t blob_bytes = 0;     // Live.
   std::uint64_t segment_bytes = 0;  // Allocated on disk.
   std::uint64_t segment_count = 0;
+  // The segments that are not freed because their extent records contradict their usage records.
+  std::uint64_t inconsistent_segment_count = 0;
   // The rest count from the start of the process.
   std::uint64_t logged_bytes = 0;
   std::uint64_t sync_count = 0;

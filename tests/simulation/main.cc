@@ -73,6 +73,10 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"MoveIdCounter", kMoveIdCounter},
           {"RefuseEvictedMutation", kRefuseEvictedMutation},
           {"MoveEvictions", kMoveEvictions},
+          {"VerifyMovedRecords", kVerifyMovedRecords},
+          {"VerifyWidenedEntries", kVerifyWidenedEntries},
+          {"VerifySegmentUsage", kVerifySegmentUsage},
+          {"ConfirmWrites", kConfirmWrites},
           {"WaitOutEvictedCaches", kWaitOutEvictedCaches},
           {"LockAncestors", kLockAncestors},
           {"FenceChunkBeforeRead", kFenceChunkBeforeRead}};

@@ -45,7 +45,9 @@ enum class Table : char {
   kInodeCount = 'N',     // -> InodeCount
   kOutgoingMove = 'O',   // -> OutgoingMove
   kListingPin = 'P',     // directory id, listing id -> ListingPin
+  kMoveChecksum = 'S',   // -> MoveChecksum
   kDirectoryTime = 'T',  // directory id -> timestamp of this set's last change of the wide directory
+  kAbsentKey = 'V',      // -> the last argument of record_absence
   kChangeLog = 'Y',      // change id -> key; without a change id -> the last change id
 };
 
