@@ -143,8 +143,8 @@ Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t sa
   }
   SHOAL_ASSIGN(const auto applied, load_record<pb::AppliedRecord>(*files.index, kAppliedRecordKey));
   SHOAL_ASSIGN(const auto point, load_record<pb::RecoveryPoint>(*files.index, kRecoveryPointKey));
-  SHOAL_ASSIGN(UsageTable usage_table, load_usage_table(*files.index));
   SHOAL_ASSIGN(const std::vector<SegmentId> segment_ids, files.segments->list_segments());
+  SHOAL_ASSIGN(UsageTable usage_table, load_usage_table(*files.index, segment_ids));
   SHOAL_TRY(reconcile_usage(*files.segments, segment_ids, point.segment_id(), usage_table));
   const SegmentId new_segment_id = std::max(point.segment_id(), get_last_log_segment_id(usage_table)) + 1;
 

@@ -195,6 +195,7 @@ pb::ScrubStatus Scrubber::get_status() const {
   status.set_unrepairable_count(std::max(record_.unrepairable_count(), record_.pass().unrepairable_count()));
   const std::uint64_t new_repair_count = context_.statistics.repair_count - recorded_repair_count_;
   status.set_repaired_count(record_.repaired_count() + new_repair_count);
+  status.set_inconsistent_segment_count(context_.statistics.inconsistent_segment_count);
   status.set_recovery_count(record_.recovery_count());
   status.set_last_repair_time(new_repair_count > 0 ? context_.loop.get_wall_time_ns()
                                                    : record_.last_repair_time());

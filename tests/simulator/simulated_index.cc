@@ -11,6 +11,7 @@ Error make_corruption_error() { return make_error(ErrorCode::kCorruption, "injec
 
 Result<std::optional<std::string>> SimulatedIndex::get(std::string_view key) {
   if (is_corrupt_) return make_corruption_error();
+  if (hides_from_lookups_ && is_hidden(key)) return std::optional<std::string>();
   const auto found = entries_->find(to_absl(key));
   return found == entries_->end() ? std::optional<std::string>() : found->second;
 }
@@ -20,7 +21,7 @@ Status SimulatedIndex::scan(std::string_view begin, std::string_view end, ScanVi
   const std::shared_ptr<const Entries> entries = entries_;
   for (auto entry = entries->lower_bound(to_absl(begin)); entry != entries->end() && entry->first < end;
        ++entry) {
-    if (!visitor(entry->first, entry->second)) break;
+    if (!is_hidden(entry->first) && !visitor(entry->first, entry->second)) break;
   }
   return {};
 }
@@ -42,6 +43,7 @@ std::shared_ptr<IndexReader> SimulatedIndex::create_snapshot() {
   auto snapshot = std::make_shared<SimulatedIndex>();
   snapshot->entries_ = entries_;
   snapshot->is_corrupt_ = is_corrupt_;
+  snapshot->hide_keys(hidden_prefix_, hides_from_lookups_);
   return snapshot;
 }
 

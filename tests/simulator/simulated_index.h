@@ -26,18 +26,29 @@ class SimulatedIndex final : public Index {
   void crash(Random& random);
   // Makes every later read fail with kCorruption.
   void corrupt() { is_corrupt_ = true; }
+  // Makes later scans, also of new snapshots, silently omit the keys with `prefix`, and with
+  // `affects_lookups` also get. An empty prefix ends that.
+  void hide_keys(std::string prefix, bool affects_lookups = false) {
+    hidden_prefix_ = std::move(prefix);
+    hides_from_lookups_ = affects_lookups;
+  }
   [[nodiscard]] std::size_t get_key_count() const { return entries_->size(); }
 
  private:
   using Entries = absl::btree_map<std::string, std::string>;
   using UndoBatch = std::vector<std::pair<std::string, std::optional<std::string>>>;
 
+  [[nodiscard]] bool is_hidden(std::string_view key) const {
+    return !hidden_prefix_.empty() && key.starts_with(hidden_prefix_);
+  }
   // Returns the previous value.
   std::optional<std::string> replace_value(std::string_view key, std::optional<std::string_view> value);
 
   std::shared_ptr<Entries> entries_ = std::make_shared<Entries>();
   std::vector<UndoBatch> undo_batches_;
   bool is_corrupt_ = false;
+  std::string hidden_prefix_;
+  bool hides_from_lookups_ = false;
 };
 
 }  // namespace shoal::simulator

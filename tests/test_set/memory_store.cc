@@ -41,16 +41,21 @@ Status MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisit
 }
 
 void MemoryStore::put(std::string_view key, std::string_view value) {
+  read_log_.written_keys.emplace(key);
   SHOAL_CHECK(!key.empty() && !is_blob_key(key));
   records_.insert_or_assign(std::string(key), value);
 }
 
 void MemoryStore::put_blob(std::string_view key, std::size_t payload_index) {
+  read_log_.written_keys.emplace(key);
   SHOAL_CHECK(payload_index < payloads_.size() && used_payload_indexes_.insert(payload_index).second);
   records_.insert_or_assign(std::string(key), std::string(payloads_[payload_index].view()));
 }
 
-void MemoryStore::remove(std::string_view key) { records_.erase(std::string(key)); }
+void MemoryStore::remove(std::string_view key) {
+  read_log_.written_keys.emplace(key);
+  records_.erase(std::string(key));
+}
 
 Future<Result<Bytes>> MemoryStore::read_blob(std::string_view key, std::uint64_t offset,
                                              std::uint64_t length) {

@@ -17,6 +17,7 @@ class MemoryStore final : public Store {
   struct ReadLog {
     std::set<std::string> keys;
     std::vector<KeyRange> ranges;
+    std::set<std::string> written_keys;
   };
 
   [[nodiscard]] const ReadLog& get_read_log() const { return read_log_; }

@@ -31,7 +31,8 @@ class ReadSetCheck {
     const MemoryStore::ReadLog& log = store_.get_read_log();
     for (const std::string& key : log.keys) {
       const auto covers_key = [&](const KeyRange& range) { return range.begin <= key && key < range.end; };
-      SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key),
+      SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key) ||
+                      is_written_during_move(key),
                   "a read is outside the read set: key={} {}", escape_name(key), message_.ShortDebugString());
     }
     for (const KeyRange& scanned : log.ranges) {
@@ -55,6 +56,12 @@ class ReadSetCheck {
     const InodeId inode_id = parse_inode_id(key);
     return inode_id - get_first_hash(get_slot(inode_id)) > last_id_ &&
            (store_.has_failed() || store_.get_records().contains(key));
+  }
+
+  // The MoveChecksum looks up each written key. A read set cannot name the new ones.
+  [[nodiscard]] bool is_written_during_move(const std::string& key) const {
+    return store_.get_records().contains(make_key(Table::kMoveChecksum)) &&
+           store_.get_read_log().written_keys.contains(key);
   }
 
   MemoryStore& store_;

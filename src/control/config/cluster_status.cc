@@ -232,6 +232,18 @@ void add_move_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) 
   }
 }
 
+void add_index_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  for (const auto& [name, report] : monitor.get_reports()) {
+    const std::uint64_t segment_count =
+        report.heartbeat.replica().diagnostics().scrub().inconsistent_segment_count();
+    if (segment_count == 0) continue;
+    status.add_warnings(
+        fmt::format("server {0} keeps the garbage of {1} segments, because its index contradicts itself. "
+                    "If this lasts, run `shoal replace-server {0}`",
+                    name, segment_count));
+  }
+}
+
 void add_relay_warning(const ServerMonitor& monitor, pb::ClusterStatus& status) {
   std::vector<std::string> names;
   for (const auto& [name, report] : monitor.get_reports()) {
@@ -266,6 +278,7 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   }
   for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
+  add_index_warnings(monitor, status);
   add_relay_warning(monitor, status);
   if (!configuration.has_volume()) return status;
 

@@ -153,13 +153,14 @@ Status Controller::handle_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId
 Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::ConfigResponse& response) {
   const std::set<std::string> reserved_names = co_await fetch_reserved_spares(transport_, monitor_, request);
   const SetId drained_id = request.drain_set().cancel() ? kNoSet : request.drain_set().set_id();
-  SlotUsage usage;
+  UsageSample sample;
   if (drained_id != kNoSet) {
     std::set<SetId> draining_ids{drained_id};
     for (const auto& [set_id, set] : configuration_.get_sets()) {
       if (set.is_draining()) draining_ids.insert(set_id);
     }
-    usage = co_await rebalancer_.sample_slot_usage(std::move(draining_ids));
+    sample = co_await rebalancer_.sample_slot_usage(std::move(draining_ids));
+    if (request.drain_set().allows_unmeasured()) sample.unmeasured_bytes = 0;
   }
   Status status = co_await store_.commit_change([&](pb::ConfigurationChange& change) -> Status {
     response.Clear();
@@ -171,7 +172,8 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     pb::ConfigurationChange planned = change;
     SHOAL_TRY(plan_admin_change(monitor_, request, loop_.generate_random() | 1U, planned));
     if (drained_id != kNoSet)
-      SHOAL_TRY(SpacePlanner(monitor_, &usage).check_slots_fit(configuration_, drained_id));
+      SHOAL_TRY(SpacePlanner(monitor_, &sample.usage)
+                    .check_slots_fit(configuration_, drained_id, sample.unmeasured_bytes));
     if (request.has_revive_set()) {
       planned.mutable_sets(0)->mutable_revival()->set_known_committed_index(
           updater_.get_committed_index(*configuration_.find_set(planned.sets(0).id())));

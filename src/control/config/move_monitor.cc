@@ -25,12 +25,13 @@ MoveMonitor::Observation MoveMonitor::get_observation(const pb::Move& move) cons
 
 void MoveMonitor::record_status(const pb::Move& move, const pb::MoveStatus& status) {
   Observation& observation = observations_[move.source_set_id()] = get_observation(move);
+  const Status batch_status = status.transferred() ? Status() : to_status(status.last_batch_outcome());
+  if (!batch_status) observation.error = batch_status.error().to_string();
   if (status.is_cancelled()) {
     observation.must_cancel = true;
     if (observation.error.empty()) observation.error = "its batches failed";
     return record_cancellation(make_order(move));
   }
-  const Status batch_status = status.transferred() ? Status() : to_status(status.last_batch_outcome());
   const MonotonicTime now = loop_.now();
   const auto update_start_time = [now](std::optional<MonotonicTime>& start_time, bool is_active) {
     start_time = is_active ? std::optional(start_time.value_or(now)) : std::nullopt;
@@ -38,7 +39,6 @@ void MoveMonitor::record_status(const pb::Move& move, const pb::MoveStatus& stat
   update_start_time(observation.failing_since, !batch_status);
   update_start_time(observation.handed_off_since, status.is_handed_off());
   observation.copied_bytes = status.copied_bytes();
-  if (!batch_status) observation.error = batch_status.error().to_string();
   // A revived source cancels only after it has verified that the destination has not taken over.
   const bool has_timed_out =
       observation.failing_since && now - *observation.failing_since >= failure_timeout_;

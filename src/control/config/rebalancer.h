@@ -24,7 +24,7 @@ class Rebalancer {
 
   // Records what has finished, records the next moves, and starts what is due. One call at a time.
   Task<Status> run_pass();
-  Task<SlotUsage> sample_slot_usage(std::set<SetId> set_ids) {
+  Task<UsageSample> sample_slot_usage(std::set<SetId> set_ids) {
     return survey_.sample_sets(std::move(set_ids));
   }
 

@@ -75,7 +75,8 @@ Status SpacePlanner::check_moves_fit(std::span<const pb::PlannedMove> moves) con
   return {};
 }
 
-Status SpacePlanner::check_slots_fit(const Configuration& configuration, SetId drained_id) const {
+Status SpacePlanner::check_slots_fit(const Configuration& configuration, SetId drained_id,
+                                     std::uint64_t unmeasured_bytes) const {
   std::priority_queue<double> usable_bytes;
   for (const auto& [set_id, set] : configuration.get_sets()) {
     if (set_id != drained_id && !set.is_draining()) usable_bytes.push(sets_.at(set_id).usable_bytes);
@@ -88,10 +89,20 @@ Status SpacePlanner::check_slots_fit(const Configuration& configuration, SetId d
     if (owner_id == drained_id || configuration.find_set(owner_id)->is_draining())
       slots.emplace((*usage_)[slot], slot);
   }
+  // At worst, all unmeasured bytes are in one slot.
+  constexpr Slot kUnmeasuredSlot = kSlotCount;
+  if (unmeasured_bytes > 0) slots.emplace(unmeasured_bytes, kUnmeasuredSlot);
   // The largest slot goes to the set with the most space.
   for (; !slots.empty() && !usable_bytes.empty(); slots.pop()) {
     const auto [slot_bytes, slot] = slots.top();
     const double max_usable_bytes = usable_bytes.top();
+    if (slot_bytes > max_usable_bytes && slot == kUnmeasuredSlot) {
+      return make_error(
+          ErrorCode::kNoSpace,
+          "the measurement of set {} has timed out, and one of its slots may fit on no other set: "
+          "repeat the command, or pass --allow-unmeasured: unmeasured_bytes={} usable_bytes={:.0f}",
+          drained_id, unmeasured_bytes, std::max(max_usable_bytes, 0.0));
+    }
     if (slot_bytes > max_usable_bytes) {
       return make_error(
           ErrorCode::kNoSpace,

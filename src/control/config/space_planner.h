@@ -17,8 +17,9 @@ class SpacePlanner {
   // Fails with kNoSpace if a set cannot hold what `moves` send to it.
   [[nodiscard]] Status check_moves_fit(std::span<const pb::PlannedMove> moves) const;
   // Fails with kNoSpace if a slot of `drained_id` or of a draining set fits no set that stays.
-  // Requires `usage`.
-  [[nodiscard]] Status check_slots_fit(const Configuration& configuration, SetId drained_id) const;
+  // Requires `usage`, which omits `unmeasured_bytes` of the draining sets.
+  [[nodiscard]] Status check_slots_fit(const Configuration& configuration, SetId drained_id,
+                                       std::uint64_t unmeasured_bytes) const;
   [[nodiscard]] bool can_receive(SetId source_id, SetId destination_id, const SlotSet& slots) const;
   void reserve_space(SetId source_id, SetId destination_id, const SlotSet& slots);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace shoal {
 namespace {
@@ -103,21 +104,27 @@ Task<> UsageSurvey::run_survey() {
   on_finished_();
 }
 
-Task<SlotUsage> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
+Task<UsageSample> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
   SlotUsage usage(kSlotCount);
   Notifier finished(loop_);
+  bool is_complete = false;
   const auto run_measurement = [&]() -> Task<> {
     std::vector<Task<Status>> measurements;
     for (const SetId set_id : set_ids) {
       if (get_stored_bytes(set_id) > 0) measurements.push_back(measure_set(set_id, usage));
     }
-    co_await await_all(loop_, std::move(measurements));
+    const std::vector<Status> statuses = co_await await_all(loop_, std::move(measurements));
+    is_complete =
+        std::ranges::all_of(statuses, [](const Status& status) { return static_cast<bool>(status); });
     finished.notify_all();
   };
   TaskScope scope;
   scope.spawn(run_measurement());
   if (!scope.empty()) co_await finished.wait_for(kMaxMoveDelay);
-  co_return usage;
+  std::uint64_t stored_bytes = 0;
+  for (const SetId set_id : set_ids) stored_bytes += get_stored_bytes(set_id);
+  const std::uint64_t measured_bytes = std::accumulate(usage.begin(), usage.end(), std::uint64_t{0});
+  co_return UsageSample{usage, is_complete ? 0 : stored_bytes - std::min(stored_bytes, measured_bytes)};
 }
 
 // A slot that changes owner meanwhile may be counted twice or not at all.

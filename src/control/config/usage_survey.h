@@ -11,6 +11,11 @@
 
 namespace shoal {
 
+struct UsageSample {
+  SlotUsage usage;
+  std::uint64_t unmeasured_bytes = 0;  // Stored in slots that the measurement has not reached.
+};
+
 class UsageSurvey {
  public:
   using SetCaller = std::function<Task<SetReply>(SetId, pb::SetRequest)>;
@@ -37,7 +42,7 @@ class UsageSurvey {
   void finish_leveling_round(bool has_moves);
 
   // Measures those sets, apart from any survey. Slots that it does not reach within seconds have no bytes.
-  Task<SlotUsage> sample_sets(std::set<SetId> set_ids);
+  Task<UsageSample> sample_sets(std::set<SetId> set_ids);
 
  private:
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;

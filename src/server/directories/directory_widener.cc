@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/safety_rule.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/wide_directories.h"
@@ -14,6 +15,9 @@ constexpr Duration kMaxWaitForFreeze = 50ms;
 
 // Bounds the rate of one leader's check_replication requests while a member of some set is down.
 constexpr Duration kReplicationRetryDelayPerSet = 100ms;
+
+// Bounds the share of time for which attempts that fail their verification freeze a directory.
+constexpr Duration kVerificationRetryDelay = 5s;
 
 constexpr std::size_t kSharingSessionCount = 8;
 constexpr std::size_t kMinWriterChangeCount = 64;
@@ -138,7 +142,13 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
 
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
   co_await short_leases_.recall_directory(directory_id);
-  SHOAL_CO_TRY(co_await copy_entries(directory_id, *attempt_index, kAllSlots, {}));
+  const Status copied = co_await copy_directory(directory_id, *attempt_index);
+  if (copied.code() == ErrorCode::kCorruption) {
+    context_.log.report_inconsistency(copied.error());
+    SHOAL_CO_TRY(co_await abort_attempt(directory_id, *attempt_index));
+    co_await sleep_for(context_.loop, kVerificationRetryDelay);
+  }
+  SHOAL_CO_TRY(copied);
   pb::SetCommand command;
   command.set_finish_widening(directory_id);
   command.set_widening_attempt_index(*attempt_index);
@@ -151,27 +161,48 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   co_return co_await remove_obsolete_entries(directory_id);
 }
 
-Task<Status> DirectoryWidener::copy_entries(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
-                                            pb::ListingCursor start) {
-  std::vector<Task<Status>> copies;
-  for (auto& [set_id, owned_slots] : context_.layout.get_slot_map().group_by_owner(slots))
-    copies.push_back(copy_share(directory_id, attempt_index, std::move(owned_slots), start));
-  for (const Status& status : co_await await_all(context_.loop, std::move(copies))) SHOAL_CO_TRY(status);
-  co_return {};
+Task<Status> DirectoryWidener::copy_directory(InodeId directory_id, std::uint32_t attempt_index) {
+  SHOAL_CO_ASSIGN(const std::uint64_t copied_count,
+                  co_await copy_entries(directory_id, attempt_index, kAllSlots, {}));
+  if (find_running_attempt(context_.state, directory_id) != attempt_index) co_return ErrorCode::kConflict;
+  SHOAL_CO_ASSIGN(const pb::Inode inode, get_directory(context_.state, directory_id));
+  const std::uint32_t entry_count = inode.attributes().directory().entry_count();
+  if (copied_count == entry_count || !is_enforced(SafetyRule::kVerifyWidenedEntries)) co_return {};
+  co_return make_error(ErrorCode::kCorruption, "cannot widen directory {}: copied_count={} entry_count={}",
+                       directory_id, copied_count, entry_count);
 }
 
-Task<Status> DirectoryWidener::copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
-                                          pb::ListingCursor start) {
+Task<Result<std::uint64_t>> DirectoryWidener::copy_entries(InodeId directory_id, std::uint32_t attempt_index,
+                                                           SlotSet slots, pb::ListingCursor start) {
+  std::vector<Task<Result<std::uint64_t>>> copies;
+  for (auto& [set_id, owned_slots] : context_.layout.get_slot_map().group_by_owner(slots))
+    copies.push_back(copy_share(directory_id, attempt_index, std::move(owned_slots), start));
+  std::uint64_t copied_count = 0;
+  for (const Result<std::uint64_t>& count : co_await await_all(context_.loop, std::move(copies))) {
+    SHOAL_CO_TRY(count);
+    copied_count += *count;
+  }
+  co_return copied_count;
+}
+
+Task<Result<std::uint64_t>> DirectoryWidener::copy_share(InodeId directory_id, std::uint32_t attempt_index,
+                                                         SlotSet slots, pb::ListingCursor start) {
   pb::SetRequest request;
   request.set_pull_entries(directory_id);
   *request.mutable_pull_start() = std::move(start);
   const auto has_next_page = [](const SetReply& reply) { return reply.response.has_next_entry_cursor(); };
+  std::uint64_t copied_count = 0;
   while (find_running_attempt(context_.state, directory_id) == attempt_index) {
     SHOAL_CO_ASSIGN(const auto replies, co_await context_.router.call_owners(slots, request));
-    if (std::ranges::none_of(replies, has_next_page)) co_return {};
+    const bool is_finished = std::ranges::none_of(replies, has_next_page);
     // Some of the slots have moved, and each owner needs its own cursor.
-    if (replies.size() > 1)
-      co_return co_await copy_entries(directory_id, attempt_index, slots, request.pull_start());
+    if (!is_finished && replies.size() > 1) {
+      SHOAL_CO_ASSIGN(const std::uint64_t remaining_count,
+                      co_await copy_entries(directory_id, attempt_index, slots, request.pull_start()));
+      co_return copied_count + remaining_count;
+    }
+    for (const SetReply& reply : replies) copied_count += reply.response.pulled_entry_count();
+    if (is_finished) co_return copied_count;
     *request.mutable_pull_start() = replies.front().response.next_entry_cursor();
     ++active_widenings_.at(directory_id);
   }
@@ -243,6 +274,13 @@ Task<Status> DirectoryWidener::revoke_entry_leases(InodeId directory_id) {
   return leases_.remove_marks(context_.state.leases.list_keys(make_key(Table::kNarrowEntry, directory_id)));
 }
 
+Task<Status> DirectoryWidener::abort_attempt(InodeId directory_id, std::uint32_t attempt_index) {
+  pb::SetCommand command;
+  command.set_abort_widening(directory_id);
+  command.set_widening_attempt_index(attempt_index);
+  return context_.propose_for_slot(get_slot(directory_id), std::move(command));
+}
+
 Task<> DirectoryWidener::abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index) {
   for (std::uint64_t page_count = active_widenings_.at(directory_id);;) {
     co_await sleep_for(context_.loop, get_freeze_timeout(attempt_index));
@@ -251,10 +289,7 @@ Task<> DirectoryWidener::abort_after_timeout(InodeId directory_id, std::uint32_t
         find_running_attempt(context_.state, directory_id) != attempt_index)
       co_return;
     if (std::exchange(page_count, widening->second) != widening->second) continue;
-    pb::SetCommand command;
-    command.set_abort_widening(directory_id);
-    command.set_widening_attempt_index(attempt_index);
-    static_cast<void>(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
+    static_cast<void>(co_await abort_attempt(directory_id, attempt_index));
   }
 }
 
@@ -281,6 +316,7 @@ Task<Status> DirectoryWidener::pull_entries(const pb::SetRequest& request, pb::S
   if (install.entries().empty() && !install.replaces_earlier_copy()) co_return {};
   if (install.replaces_earlier_copy())
     SHOAL_CO_TRY(limit_replaced_entries(context_.state, SlotSet(request.slots()), install));
+  response.set_pulled_entry_count(install.entries_size());
   if (install.has_end()) *response.mutable_next_entry_cursor() = install.end();
   command.mutable_request()->set_clock(reply.response.clock());
   co_return to_status((co_await context_.propose(command)).outcome());

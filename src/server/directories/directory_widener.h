@@ -60,15 +60,19 @@ class DirectoryWidener {
   Task<Status> run_attempt(InodeId directory_id);
   Task<Status> freeze_directory(InodeId directory_id);
   Task<> wait_for_all_sets();
-  Task<Status> copy_entries(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
-                            pb::ListingCursor start);
-  Task<Status> copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
-                          pb::ListingCursor start);
+  // Fails with kCorruption unless the sets have copied as many entries as the directory's inode counts.
+  Task<Status> copy_directory(InodeId directory_id, std::uint32_t attempt_index);
+  // Both return the number of copied entries.
+  Task<Result<std::uint64_t>> copy_entries(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                                           pb::ListingCursor start);
+  Task<Result<std::uint64_t>> copy_share(InodeId directory_id, std::uint32_t attempt_index, SlotSet slots,
+                                         pb::ListingCursor start);
   // Returns once every replica of every set has its share of the directory's former narrow entries.
   Task<> wait_until_replicated();
   Task<> run_replication_checks();
   Task<Status> remove_obsolete_entries(InodeId directory_id);
   Task<Status> revoke_entry_leases(InodeId directory_id);
+  Task<Status> abort_attempt(InodeId directory_id, std::uint32_t attempt_index);
   Task<> abort_after_timeout(InodeId directory_id, std::uint32_t attempt_index);
 
   LeaderContext& context_;

@@ -1,6 +1,7 @@
 // The part of ChunkCollector that finds and removes the chunks of removed inodes.
 #include <absl/container/flat_hash_set.h>
 
+#include "routing/reachability.h"
 #include "server/gc/chunk_collector.h"
 
 namespace shoal {
@@ -77,9 +78,14 @@ Task<bool> ChunkCollector::remove_chunks_if_inode_is_missing(InodeId inode_id, S
   Status status = to_status(co_await fetch_stripes(inode_id));
   if (status) co_return true;
   if (status.code() == ErrorCode::kNotFound) {
+    pb::SetRequest request;
+    request.set_confirm_missing_inode(inode_id);
+    const SetReply reply =
+        co_await call_while_reachable(context_.router, get_slot(inode_id), std::move(request));
+    status = reply.get_status();
     pb::TrimChunks trim;
     trim.set_inode_id(inode_id);
-    status = co_await trim_slots(std::move(trim), slots);
+    if (status) status = co_await trim_slots(std::move(trim), slots);
   }
   if (!status) unchecked_slots_[inode_id].add(slots);
   co_return false;

@@ -8,7 +8,7 @@ namespace shoal {
 namespace {
 
 void add_reads(const pb::SetCommand& /*command*/, ReadSet& reads) {
-  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog)};
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kMoveChecksum), make_key(Table::kChangeLog)};
   reads.add_inode(kRootInodeId);
   reads.add_mirrored_tables();
 }

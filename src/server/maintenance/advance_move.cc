@@ -7,6 +7,7 @@ namespace {
 
 void add_reads(const pb::SetCommand& command, ReadSet& reads) {
   reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog), make_verified_revival_key()};
+  reads.keys.push_back(make_key(Table::kMoveChecksum));
   reads.ranges.push_back({make_survivor_time_key(0), make_survivor_time_key(UINT64_MAX)});
   if (command.advance_move().has_max_backlog_bytes()) {
     reads.ranges.push_back({make_key(Table::kChangeLog, command.advance_move().sent_change_id()),

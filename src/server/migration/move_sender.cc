@@ -72,7 +72,11 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   pb::MoveStatus status;
   SHOAL_CO_ASSIGN(const bool is_cancelled, context_.moves.is_cancelled(move));
   status.set_is_cancelled(is_cancelled && !is_transferred(move));
-  if (status.is_cancelled()) co_return status;
+  if (status.is_cancelled()) {
+    if (failed_verification_.first == move.epoch())
+      set_status(*status.mutable_last_batch_outcome(), failed_verification_.second);
+    co_return status;
+  }
   const MonotonicTime deadline = context_.loop.now() + kReplyDelay;
   while (!is_transferred(move) && outgoing && context_.loop.now() < deadline)
     co_await phase_changed_.wait_for(deadline - context_.loop.now());
@@ -180,6 +184,7 @@ Task<> MoveSender::run_outgoing_moves() {
     } else {
       status = co_await send_batch();
       transfer_.last_batch_status = status;
+      if (status.code() == ErrorCode::kCorruption) handle_failed_verification(status.error());
     }
     if (!status) co_await sleep_for(context_.loop, kRetryDelay);
   }
@@ -193,7 +198,38 @@ Task<Status> MoveSender::adopt_missed_moves() {
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
+bool MoveSender::is_checksum_confirmed() const {
+  return !context_.moves.get_checksum() ||
+         context_.moves.get_outgoing()->move().epoch() == confirmed_checksum_epoch_;
+}
+
+Task<Status> MoveSender::extend_checksum() {
+  const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
+  const std::uint64_t previous_index = context_.log.get_commit_index();
+  pb::SetCommand command;
+  command.mutable_advance_move()->set_epoch(epoch);
+  command.mutable_advance_move()->set_extends_checksum(true);
+  SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
+  const std::optional<pb::MoveChecksum>& checksum = context_.moves.get_checksum();
+  if (!checksum) co_return ErrorCode::kConflict;
+  if (!checksum->is_complete()) co_return {};
+  SHOAL_CO_TRY(co_await context_.log.confirm_writes(previous_index));
+  confirmed_checksum_epoch_ = epoch;
+  co_return {};
+}
+
+void MoveSender::handle_failed_verification(Error error) {
+  context_.log.report_inconsistency(error);
+  if (!is_in_phase(pb::MOVE_PHASE_COPYING)) return;
+  const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
+  failed_verification_ = {epoch, std::move(error)};
+  min_copying_epoch_ = std::max(min_copying_epoch_, epoch + 1);
+}
+
 Task<Status> MoveSender::send_batch() {
+  if (!is_checksum_confirmed()) SHOAL_CO_TRY(co_await extend_checksum());
+  // The destination would take over without a verification.
+  if (!is_checksum_confirmed() && !is_in_phase(pb::MOVE_PHASE_COPYING)) co_return {};
   pacer_.begin_batch();
   const bool is_scanning = !transfer_.progress.scan_finished();
   const bool is_handed_off = context_.moves.get_outgoing()->phase() == pb::MOVE_PHASE_HANDED_OFF;
@@ -202,7 +238,8 @@ Task<Status> MoveSender::send_batch() {
       ExportBatch output,
       build_export_batch(context_.state, context_.moves, transfer_.scan_history, transfer_.progress,
                          is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning)));
-  output.batch.mutable_next()->set_batch_id(context_.loop.generate_random());
+  const std::uint64_t batch_id = context_.loop.generate_random();
+  output.batch.mutable_next()->set_batch_id(batch_id);
   transfer_.scan_history.begin_batch(output.batch, last_change_id);
   SHOAL_CO_ASSIGN(std::vector<Bytes> payloads, co_await read_export_blobs(context_.state.store, output));
   const pb::ReplicaSet destination = output.batch.move().destination();
@@ -242,6 +279,8 @@ Task<Status> MoveSender::send_batch() {
   transfer_.scan_history.finish_batch(transfer_.progress);
   if (!is_in_phase(pb::MOVE_PHASE_COPYING)) co_return {};
   pacer_.finish_batch(is_scanning);
+  // The handoff follows a batch whose expected_checksum the destination has accepted.
+  if (!is_scanning && (!is_checksum_confirmed() || transfer_.progress.batch_id() != batch_id)) co_return {};
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.
   if (!is_scanning) co_return co_await try_hand_off(SlotSet(outgoing->move().slots()), last_change_id);
   co_await pacer_.throttle(output.byte_count);

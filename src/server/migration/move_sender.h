@@ -57,6 +57,12 @@ class MoveSender {
   // Keeps the copy of the slots, since a revival of the destination may lose its own.
   Task<Status> repeat_handoff(pb::Move move);
   Task<Status> send_batch();
+  // True once a second replica has computed the same MoveChecksum, and for a move without one.
+  [[nodiscard]] bool is_checksum_confirmed() const;
+  // Adds one page to the MoveChecksum, and confirms it if it is complete.
+  Task<Status> extend_checksum();
+  // Cancels the move if it is still copying. Otherwise the copy is repeated.
+  void handle_failed_verification(Error error);
   // `batch_change_id` was the last change id when the last batch was built.
   Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);
   // Ends the limits on mutations and leases that lead up to a handoff.
@@ -76,6 +82,9 @@ class MoveSender {
   MonotonicTime copy_deadline_;
   bool has_stopped_grants_ = false;
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
+  std::uint64_t confirmed_checksum_epoch_ = 0;
+  // The epoch of the last move that failed its verification, and the error.
+  std::pair<std::uint64_t, Status> failed_verification_;
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
   TaskScope tasks_;

@@ -1,7 +1,7 @@
 // Confirms for a wide directory's removal that the slots hold none of its entries.
 #include "routing/reachability.h"
+#include "server/service/confirmed_absence.h"
 #include "server/service/operation_list.h"
-#include "server/service/serving.h"
 #include "state/namespace/records.h"
 #include "state/namespace/wide_directories.h"
 
@@ -45,7 +45,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     if (!status) co_return ErrorCode::kUnavailable;
   }
   call.request.set_reported_timestamp(timestamp);
-  co_return co_await serve_proposal(leader, call);
+  co_return co_await serve_confirmed_proposal(leader, call);
 }
 
 }  // namespace

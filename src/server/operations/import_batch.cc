@@ -26,7 +26,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
   if (batch.move().has_cancellation()) reads.add_prefix(make_key(Table::kImport));
   for (const pb::Record& record : batch.records()) {
     const Table table = get_table(record.key());
-    if (table == Table::kRetry || table == Table::kInode) reads.keys.push_back(record.key());
+    if (table == Table::kRetry || table == Table::kInode || batch.previous().scan_finished())
+      reads.keys.push_back(record.key());
   }
   if (batch.has_source_revival_version() || batch.move().has_cancellation()) {
     for (const Table table : kSlotTables) reads.add_prefix(make_key(table));

@@ -1,7 +1,7 @@
 // Returns a transaction's decision, and aborts the transaction if it has none.
 #include "server/admission/field_validation.h"
+#include "server/service/confirmed_absence.h"
 #include "server/service/operation_list.h"
-#include "server/service/serving.h"
 #include "state/namespace/transactions.h"
 
 namespace shoal {
@@ -15,7 +15,11 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& c
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  *context.outcome.mutable_decision() = recover_transaction(context.state, request.recover_transaction());
+  const pb::Transaction& transaction = request.recover_transaction();
+  *context.outcome.mutable_decision() = recover_transaction(context.state, transaction);
+  if (!context.outcome.decision().committed())
+    record_absence(context.state,
+                   make_decision_key(transaction.decision_slot(), get_transaction_id(transaction)));
   return {};
 }
 
@@ -27,7 +31,7 @@ constinit const Operation kRecoverTransactionOperation{
     .get_slot = get_request_slot,
     .validate = validate_fields,
     .apply = apply_request,
-    .serve = serve_proposal,
+    .serve = serve_confirmed_proposal,
 };
 
 }  // namespace shoal

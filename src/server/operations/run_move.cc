@@ -11,7 +11,7 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
 }
 
 void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
-  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kChangeLog),
+  reads.keys = {make_key(Table::kOutgoingMove), make_key(Table::kMoveChecksum), make_key(Table::kChangeLog),
                 make_cancelled_epoch_key(request.run_move().move().source_set_id())};
 }
 

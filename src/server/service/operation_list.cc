@@ -13,6 +13,7 @@ std::span<const Operation* const> list_operations() {
       &kChangePageLeaseOperation,
       &kCheckReplicationOperation,
       &kCheckUndecidedOperation,
+      &kConfirmMissingInodeOperation,
       &kDescribeClientsOperation,
       &kDescribeDirectoryShareOperation,
       &kDescribeSetOperation,

@@ -12,6 +12,7 @@ extern const Operation kAppendOperation;
 extern const Operation kChangePageLeaseOperation;
 extern const Operation kCheckReplicationOperation;
 extern const Operation kCheckUndecidedOperation;
+extern const Operation kConfirmMissingInodeOperation;
 extern const Operation kDescribeClientsOperation;
 extern const Operation kDescribeDirectoryShareOperation;
 extern const Operation kDescribeSetOperation;

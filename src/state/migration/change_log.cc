@@ -7,13 +7,14 @@ namespace shoal {
 Status ChangeLoggingStore::set_logged_slots(SlotSet slots) {
   logged_slots_ = std::move(slots);
   SHOAL_ASSIGN(last_change_id_, get_integer_record(store_, make_key(Table::kChangeLog)));
-  return {};
+  return checksum_.load();
 }
 
 void ChangeLoggingStore::log_change(std::string_view key, std::optional<std::string_view> value) {
   if (logged_slots_.empty()) return;
   const std::optional<Slot> slot = find_record_slot(key, value);
   if (!slot || !logged_slots_.contains(*slot)) return;
+  checksum_.record_write(key, value);
   store_.put(make_key(Table::kChangeLog, ++last_change_id_), key);
   store_.put(make_key(Table::kChangeLog), encode_integer(last_change_id_));
 }
@@ -24,7 +25,7 @@ void ChangeLoggingStore::put(std::string_view key, std::string_view value) {
 }
 
 void ChangeLoggingStore::put_blob(std::string_view key, std::size_t payload_index) {
-  log_change(key, std::nullopt);
+  log_change(key, "");
   store_.put_blob(key, payload_index);
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/interval_set.h"
 #include "protocol/placement.h"
+#include "state/migration/move_checksum.h"
 #include "storage/forwarding_store.h"
 
 namespace shoal {
@@ -21,6 +22,8 @@ class ChangeLoggingStore final : public ForwardingStore {
   [[nodiscard]] std::uint64_t get_last_change_id() const { return last_change_id_; }
   // For writes that are not changes: imports and purges.
   Store& get_unlogged_store() { return store_; }
+  // It follows the logged writes.
+  MoveChecksum& get_checksum() { return checksum_; }
 
   void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
@@ -30,6 +33,7 @@ class ChangeLoggingStore final : public ForwardingStore {
   void log_change(std::string_view key, std::optional<std::string_view> value);
 
   SlotSet logged_slots_;
+  MoveChecksum checksum_{store_};
   std::uint64_t last_change_id_ = 0;
 };
 

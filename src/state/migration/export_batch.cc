@@ -41,8 +41,8 @@ Status add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& o
   return {};
 }
 
-Status add_changed_records(Store& store, const ScanHistory& history, std::uint64_t max_bytes,
-                           ExportBatch& output) {
+Status add_changed_records(Store& store, const ScanHistory& history, std::uint64_t last_change_id,
+                           std::uint64_t max_bytes, ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
   absl::btree_set<std::string> added_keys;
   std::size_t change_count = 0;
@@ -50,7 +50,9 @@ Status add_changed_records(Store& store, const ScanHistory& history, std::uint64
   SHOAL_TRY(store.scan(
       make_key(Table::kChangeLog, next.change_id() + 1), get_prefix_end(make_key(Table::kChangeLog)),
       [&](std::string_view change_key, std::string_view key) {
-        next.set_change_id(read_big_endian<std::uint64_t>(change_key, 1));
+        // Change ids are consecutive. After a gap, the next batch fails.
+        if (read_big_endian<std::uint64_t>(change_key, 1) != next.change_id() + 1) return false;
+        next.set_change_id(next.change_id() + 1);
         // The scan omits a retry record whose channel has since used another slot.
         const bool is_retry_record = get_table(key) == Table::kRetry;
         if ((is_retry_record || !history.has_sent(key, next.change_id())) && added_keys.emplace(key).second) {
@@ -63,6 +65,10 @@ Status add_changed_records(Store& store, const ScanHistory& history, std::uint64
         }
         return ++change_count < kMaxScannedKeyCount;
       }));
+  if (next.change_id() == output.batch.previous().change_id() && next.change_id() < last_change_id) {
+    return make_error(ErrorCode::kCorruption, "the scan of the change log omits change_id={}",
+                      next.change_id() + 1);
+  }
   return read_status;
 }
 
@@ -99,13 +105,15 @@ Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, 
     SHOAL_TRY(add_scanned_records(state.store, max_bytes, output));
     return output;
   }
-  SHOAL_TRY(add_changed_records(state.store, history, max_bytes, output));
+  SHOAL_TRY(add_changed_records(state.store, history, moves.get_last_change_id(), max_bytes, output));
+  const bool has_last_change = output.batch.next().change_id() == moves.get_last_change_id();
+  if (const auto& checksum = moves.get_checksum(); has_last_change && checksum && checksum->is_complete())
+    output.batch.set_expected_checksum(checksum->value());
   if (!output.batch.is_handed_off()) return output;
   // The backlog is larger if a revival of the destination has lost batches.
   SHOAL_ASSIGN(const bool is_bounded, moves.is_backlog_within(progress.change_id(), kMaxHandoffBacklogBytes));
   output.batch.set_uses_reserve(is_bounded);
-  if (output.batch.next().change_id() == moves.get_last_change_id())
-    SHOAL_TRY(add_handoff(state, output.batch));
+  if (has_last_change) SHOAL_TRY(add_handoff(state, output.batch));
   return output;
 }
 

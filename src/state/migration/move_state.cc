@@ -13,6 +13,7 @@ namespace {
 constexpr std::size_t kPurgeBatchKeyCount = 512;
 // Makes a limit of the backlog's bytes also limit its number of changes.
 constexpr std::uint64_t kChangeOverheadBytes = 64;
+constexpr std::uint32_t kFirstChecksumCommandVersion = 3;
 
 std::string make_import_key(const pb::Move& move) {
   return make_key(Table::kImport, move.epoch(), move.source_set_id());
@@ -68,6 +69,7 @@ Status MoveState::save() {
     put_record(store_, make_key(Table::kOutgoingMove), *outgoing_);
   } else {
     store_.remove(make_key(Table::kOutgoingMove));
+    store_.get_checksum().remove();
   }
   return load();
 }
@@ -105,6 +107,7 @@ Status MoveState::begin(const pb::Move& move) {
                       state_.get_set_id(), move.epoch());
   }
   (*outgoing_.emplace().mutable_move() = move).clear_cancellation();
+  if (state_.command_version >= kFirstChecksumCommandVersion) store_.get_checksum().start();
   SHOAL_TRY(save());
   return {};
 }
@@ -112,6 +115,7 @@ Status MoveState::begin(const pb::Move& move) {
 Status MoveState::advance(const pb::AdvanceMove& request) {
   if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return {};
   const pb::Move& move = outgoing_->move();
+  if (request.extends_checksum()) return store_.get_checksum().add_next_page(SlotSet(move.slots()));
   if (outgoing_->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
     if (request.phase() == outgoing_->phase()) SHOAL_TRY(purge_batch());
   } else if (request.phase() == pb::MOVE_PHASE_CANCELLED) {
@@ -287,8 +291,21 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
     *status.mutable_progress() = std::move(progress);
     return status;
   }
+  SHOAL_ASSIGN(const std::uint64_t checksum, compute_import_checksum(batch, progress.checksum()));
+  if (batch.has_expected_checksum() && checksum != batch.expected_checksum() &&
+      is_enforced(SafetyRule::kVerifyMovedRecords)) {
+    progress.Clear();
+    progress.set_source_revival_version(revival_version);
+    progress.set_discard_cursor("");
+    put_record(store_, key, progress);
+    return make_error(
+        ErrorCode::kCorruption,
+        "the copied records differ from those of set {}: checksum={:016x} expected_checksum={:016x}",
+        move.source_set_id(), checksum, batch.expected_checksum());
+  }
   SHOAL_TRY(import_records(batch));
   (*status.mutable_progress() = batch.next()).set_source_revival_version(revival_version);
+  status.mutable_progress()->set_checksum(checksum);
   if (batch.has_handoff()) {
     store_.remove(key);
     SHOAL_TRY(take_ownership(move, batch.handoff()));
@@ -297,6 +314,19 @@ Result<pb::MoveStatus> MoveState::import_batch(const pb::ImportBatch& batch) {
     put_record(store_, key, status.progress());
   }
   return status;
+}
+
+Result<std::uint64_t> MoveState::compute_import_checksum(const pb::ImportBatch& batch,
+                                                         std::uint64_t checksum) {
+  if (state_.command_version < kFirstChecksumCommandVersion) return checksum;
+  for (const pb::Record& record : batch.records()) {
+    if (record.has_value()) checksum += hash_moved_record(record.key(), record.value());
+    // The scan delivers each key once, into slots without records.
+    if (!batch.previous().scan_finished()) continue;
+    SHOAL_ASSIGN(const std::optional<std::string_view> previous_value, store_.find(record.key()));
+    checksum -= hash_moved_record(record.key(), previous_value);
+  }
+  return checksum;
 }
 
 Status MoveState::import_records(const pb::ImportBatch& batch) {

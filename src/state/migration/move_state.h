@@ -29,6 +29,9 @@ class MoveState {
 
   [[nodiscard]] const std::optional<pb::OutgoingMove>& get_outgoing() const { return outgoing_; }
   [[nodiscard]] std::uint64_t get_last_change_id() const { return store_.get_last_change_id(); }
+  [[nodiscard]] const std::optional<pb::MoveChecksum>& get_checksum() const {
+    return store_.get_checksum().get_state();
+  }
   [[nodiscard]] bool is_copying(Slot slot) const { return store_.is_logged(slot); }
   // True if this set has seen `move`, or a later move of its slots, change their owner.
   [[nodiscard]] bool has_passed(const pb::Move& move) const;
@@ -43,7 +46,8 @@ class MoveState {
   // this set has of them.
   Status adopt_moves(const pb::AdoptMoves& request);
 
-  // Returns the destination's progress, whether or not the batch applied.
+  // Returns the destination's progress, whether or not the batch applied. Fails with kCorruption, and starts
+  // to discard the copy, if that lacks the batch's expected_checksum.
   Result<pb::MoveStatus> import_batch(const pb::ImportBatch& batch);
 
  private:
@@ -54,6 +58,8 @@ class MoveState {
   Status discard_records(const pb::Move& move, pb::ImportProgress& progress);
   // Removes one batch of the records of `slots`. Returns the next cursor, or no value at the end.
   Result<std::optional<std::string>> remove_records(const SlotSet& slots, const std::string& cursor);
+  // Returns the checksum that the copy has after `batch`, given the one before.
+  Result<std::uint64_t> compute_import_checksum(const pb::ImportBatch& batch, std::uint64_t checksum);
   Status import_records(const pb::ImportBatch& batch);
   Status take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff);
 

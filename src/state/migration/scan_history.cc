@@ -8,16 +8,22 @@ namespace {
 // A range starts once the change id has grown by 1/64, so 64-bit ids make at most 2,700 ranges.
 constexpr std::uint64_t kChangeIdDivisor = 64;
 
+// The source does not predict the destination's checksum.
+std::string encode_position(pb::ImportProgress progress) {
+  progress.clear_checksum();
+  return progress.SerializeAsString();
+}
+
 }  // namespace
 
 void ScanHistory::begin_batch(const pb::ImportBatch& batch, std::uint64_t last_change_id) {
   pending_range_.reset();
   if (!batch.previous().scan_finished()) pending_range_ = {batch.previous().scan_cursor(), last_change_id};
-  pending_progress_ = batch.next().SerializeAsString();
+  pending_progress_ = encode_position(batch.next());
 }
 
 void ScanHistory::finish_batch(const pb::ImportProgress& progress) {
-  if (progress.SerializeAsString() != pending_progress_) {
+  if (encode_position(progress) != pending_progress_) {
     // The destination has applied a delayed batch or one of a former leader, whose values may be older.
     ranges_.clear();
     return;

@@ -47,6 +47,14 @@ Result<std::string> remove_entry_keys(SetState& state, InodeId directory_id, con
   return next_cursor;
 }
 
+// A scan that skips a table returns the older values below it, which a count of the entries does not reveal.
+Status verify_scanned_entry(Store& store, std::string_view key, std::string_view scanned_value) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> value, store.find(key));
+  if (value == scanned_value || !is_enforced(SafetyRule::kVerifyWidenedEntries)) return {};
+  return make_error(ErrorCode::kCorruption, "a scan and a lookup of an entry differ: directory_id={}",
+                    parse_entry_key(key).directory_id);
+}
+
 // Visits the entries that this set has in the range of `request`.
 Status scan_replaced_entries(SetState& state, const pb::InstallEntries& request, const SlotSet& slots,
                              absl::FunctionRef<bool(std::string_view key)> visitor) {
@@ -219,19 +227,23 @@ Status begin_widening(SetState& state, InodeId directory_id) {
 
 Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::SetResponse& response) {
   auto& entries = *response.mutable_entries();
-  return scan_entries(state, Table::kNarrowEntry, to_key_parts(request.directory_id(), request.start()),
-                      SlotSet(request.entry_slots()), [&](std::string_view key, std::string_view value) {
-                        if (std::cmp_equal(entries.size(), kEntryPageSize)) {
-                          *response.mutable_next_entry_cursor() = to_cursor(parse_entry_key(key));
-                          return false;
-                        }
-                        const auto entry = parse_record<pb::Entry>(value);
-                        pb::NamedEntry& added = *entries.Add();
-                        added.set_name(std::string(parse_entry_key(key).name));
-                        added.set_inode_id(entry.inode_id());
-                        added.set_file_type(entry.file_type());
-                        return true;
-                      });
+  Status status;
+  SHOAL_TRY(scan_entries(state, Table::kNarrowEntry, to_key_parts(request.directory_id(), request.start()),
+                         SlotSet(request.entry_slots()), [&](std::string_view key, std::string_view value) {
+                           if (std::cmp_equal(entries.size(), kEntryPageSize)) {
+                             *response.mutable_next_entry_cursor() = to_cursor(parse_entry_key(key));
+                             return false;
+                           }
+                           status = verify_scanned_entry(state.store, key, value);
+                           if (!status) return false;
+                           const auto entry = parse_record<pb::Entry>(value);
+                           pb::NamedEntry& added = *entries.Add();
+                           added.set_name(std::string(parse_entry_key(key).name));
+                           added.set_inode_id(entry.inode_id());
+                           added.set_file_type(entry.file_type());
+                           return true;
+                         }));
+  return status;
 }
 
 Status limit_replaced_entries(SetState& state, const SlotSet& slots, pb::InstallEntries& request) {

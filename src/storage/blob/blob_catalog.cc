@@ -1,6 +1,7 @@
 #include "storage/blob/blob_catalog.h"
 
 #include "base/common/escape.h"
+#include "base/common/safety_rule.h"
 #include "proto/storage.pb.h"
 #include "storage/index/index_keys.h"
 
@@ -16,7 +17,7 @@ std::string encode_usage(const SegmentUsage& usage) {
   return record.SerializeAsString();
 }
 
-Result<UsageTable> load_usage_table(IndexReader& index) {
+Result<UsageTable> load_usage_table(IndexReader& index, std::span<const SegmentId> existing_segment_ids) {
   UsageTable table;
   bool is_valid = true;
   SHOAL_TRY(index.scan(kUsageKeyPrefix, kUsageKeyEnd, [&](std::string_view key, std::string_view value) {
@@ -28,6 +29,13 @@ Result<UsageTable> load_usage_table(IndexReader& index) {
     return is_valid;
   }));
   if (!is_valid) return make_error(ErrorCode::kCorruption, "malformed segment usage record in the index");
+  for (const SegmentId segment_id : existing_segment_ids) {
+    if (table.contains(segment_id) || !is_enforced(SafetyRule::kVerifySegmentUsage)) continue;
+    SHOAL_ASSIGN(const std::optional<std::string> record, index.get(make_usage_key(segment_id)));
+    if (record)
+      return make_error(ErrorCode::kCorruption, "a scan of the index omits the usage record of segment_id={}",
+                        segment_id);
+  }
   return table;
 }
 

@@ -57,8 +57,9 @@ struct UsageTotals {
 using UsageTable = absl::btree_map<SegmentId, SegmentUsage>;
 
 std::string encode_usage(const SegmentUsage& usage);
-// Blocks.
-Result<UsageTable> load_usage_table(IndexReader& index);
+// Blocks. A segment without a record counts as garbage, so a lookup must confirm that the scan has not
+// omitted it. Fails with kCorruption otherwise.
+Result<UsageTable> load_usage_table(IndexReader& index, std::span<const SegmentId> existing_segment_ids);
 
 class BlobCatalog {
  public:

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/safety_rule.h"
 #include "storage/aligned_buffer.h"
 #include "storage/blob/blob_catalog.h"
 
@@ -106,6 +107,14 @@ Result<std::vector<Extent>> load_extents(IndexReader& snapshot, SegmentId segmen
                             return true;
                           }));
   return extents;
+}
+
+Status verify_extents(std::span<const Extent> extents, std::uint64_t live_bytes) {
+  const std::uint64_t extent_bytes = sum_extents(extents).get_live_bytes();
+  if (extent_bytes == live_bytes || !is_enforced(SafetyRule::kVerifySegmentUsage)) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the extent records contradict the usage record: extent_bytes={} live_bytes={}",
+                    extent_bytes, live_bytes);
 }
 
 Result<CleaningPlan> plan_cleaning(SegmentFiles& files, SegmentId segment_id,

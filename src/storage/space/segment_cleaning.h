@@ -12,6 +12,8 @@ namespace shoal::storage {
 
 // Returns the live extents of a segment by ascending offset.
 Result<std::vector<Extent>> load_extents(IndexReader& snapshot, SegmentId segment_id);
+// Fails with kCorruption unless `extents` add up to `live_bytes`, which the writes of blobs have counted.
+Status verify_extents(std::span<const Extent> extents, std::uint64_t live_bytes);
 
 struct Hole {
   std::uint64_t offset = 0;

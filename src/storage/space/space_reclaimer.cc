@@ -127,6 +127,12 @@ void SpaceReclaimer::handle_failure(SegmentId segment_id, const Error& error) {
   if (error.code != ErrorCode::kNoSpace) defer_segment(segment_id);
 }
 
+void SpaceReclaimer::set_inconsistent(SegmentId segment_id, bool is_inconsistent) {
+  inconsistent_segment_ids_.erase(segment_id);
+  if (is_inconsistent) inconsistent_segment_ids_.insert(segment_id);
+  context_.statistics.inconsistent_segment_count = inconsistent_segment_ids_.size();
+}
+
 // The segment is left alone until it is retried, or until it changes, as when the scrub repairs it.
 void SpaceReclaimer::defer_segment(SegmentId segment_id) {
   SegmentUsage& usage = state_.get_catalog().modify_usage(segment_id);
@@ -228,6 +234,7 @@ Task<Status> SpaceReclaimer::delete_segment(SegmentId segment_id) {
   SHOAL_CO_TRY(co_await context_.run_on_disk(
       DiskQueue::kBackground, [files = files_, segment_id] { return files->remove_segment(segment_id); }));
   state_.get_catalog().remove_segment(segment_id);
+  set_inconsistent(segment_id, false);
   co_return {};
 }
 
@@ -240,6 +247,9 @@ Task<Status> SpaceReclaimer::shrink_segment(CleaningCandidate candidate,
     state_.get_index().report_error(extents.error());
     co_return extents.error();
   }
+  const Status verified = verify_extents(*extents, candidate.usage.get_live_bytes());
+  set_inconsistent(segment_id, !verified);
+  SHOAL_CO_TRY(verified);
   SHOAL_CO_ASSIGN(CleaningPlan plan, co_await context_.run_on_disk(
                                          DiskQueue::kBackground, [files = files_, segment_id, mode = mode_,
                                                                   live = *extents]() mutable {

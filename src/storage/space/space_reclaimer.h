@@ -19,7 +19,9 @@ class SpaceReclaimer {
  public:
   SpaceReclaimer(EngineContext& context, std::shared_ptr<SegmentFiles> files, AppliedState& state,
                  SegmentedLog& log, const SegmentAllocator& allocator)
-      : context_(context), files_(std::move(files)), state_(state), log_(log), allocator_(allocator) {}
+      : context_(context), files_(std::move(files)), state_(state), log_(log), allocator_(allocator) {
+    context_.statistics.inconsistent_segment_count = 0;  // Those of an earlier generation are gone.
+  }
 
   // Runs one economical pass, or urgent passes for as long as space is short. One call at a time.
   Task<> free_space();
@@ -34,6 +36,7 @@ class SpaceReclaimer {
   void update_space();
   Task<> wait_for_readers();
   void handle_failure(SegmentId segment_id, const Error& error);
+  void set_inconsistent(SegmentId segment_id, bool is_inconsistent);
   void defer_segment(SegmentId segment_id);
   void retry_failed_segments();
   Future<Status> run_on_segment(SegmentId segment_id, std::function<Status(File&)> work);
@@ -60,6 +63,7 @@ class SpaceReclaimer {
   std::uint64_t copy_budget_bytes_ = 0;
   bool was_busy_at_pass_start_ = false;
   std::optional<SegmentPosition> pack_end_;  // The pack that receives moved blobs.
+  absl::btree_set<SegmentId> inconsistent_segment_ids_;
   absl::btree_set<SegmentId> failed_segment_ids_;
   bool has_deferred_moves_ = false;  // Some of them are retried as soon as space is free.
   MonotonicTime retry_time_;         // Of failed_segment_ids_.

@@ -1,11 +1,15 @@
 #include "tools/admin/rebalance_progress.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace shoal {
 namespace {
 
 constexpr Duration kWindow = 1min;
+// Longer than the interval between two moves.
+constexpr Duration kMinBlockedDuration = 1500ms;
 constexpr Duration kMaxEstimate = 10000 * 24h;
 
 using Seconds = std::chrono::duration<double>;
@@ -31,6 +35,12 @@ void RebalanceProgress::add_sample(MonotonicTime time, const pb::ClusterStatus& 
       sample.copied_bytes += move.copied_bytes() - std::min(previous_bytes, move.copied_bytes());
     }
   }
+  const bool has_working_move = std::ranges::any_of(status.moves(), [](const pb::MoveProgress& move) {
+    return move.error().empty() && !move.is_paused() && !move.is_handoff_stalled();
+  });
+  if (has_working_move || status.is_balanced() || samples_.empty() ||
+      sample.remaining_slot_count < samples_.back().remaining_slot_count)
+    last_progress_time_ = time;
   previous_moves_ = status.moves();
   samples_.push_back(sample);
   while (samples_.size() > 2 && time - samples_.front().time > kWindow) samples_.pop_front();
@@ -44,6 +54,7 @@ std::uint64_t RebalanceProgress::get_bytes_per_second() const {
 }
 
 std::optional<Duration> RebalanceProgress::estimate_remaining_time() const {
+  if (is_blocked()) return std::nullopt;
   const Sample& first = samples_.front();
   const Sample& last = samples_.back();
   const Duration elapsed = last.time - first.time;
@@ -54,6 +65,20 @@ std::optional<Duration> RebalanceProgress::estimate_remaining_time() const {
   }
   if (last.copied_bytes == first.copied_bytes) return std::nullopt;
   return extrapolate(elapsed, last.copied_bytes - first.copied_bytes, last.remaining_bytes);
+}
+
+bool RebalanceProgress::is_blocked() const {
+  return samples_.back().time - last_progress_time_ >= kMinBlockedDuration;
+}
+
+std::vector<std::string> list_rebalance_blockers(const pb::ClusterStatus& status) {
+  std::vector<std::string> blockers(status.warnings().begin(), status.warnings().end());
+  for (const pb::SetStatus& set : status.sets()) {
+    if (set.leader_name().empty()) blockers.push_back(fmt::format("set {} has no leader", set.id()));
+    if (std::ranges::any_of(set.members(), &pb::MemberStatus::is_rebuilding))
+      blockers.push_back(fmt::format("set {} is rebuilding a member", set.id()));
+  }
+  return blockers;
 }
 
 }  // namespace shoal

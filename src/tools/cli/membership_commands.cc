@@ -89,6 +89,9 @@ void add_drain_set_command(CLI::App& parent) {
   add_set_option(command, drain);
   command.add_flag_callback(
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
+  command.add_flag_callback(
+      "--allow-unmeasured", [&drain] { drain.set_allows_unmeasured(true); },
+      "Start although the set is too large to check that each directory fits on another set");
 }
 
 void add_revive_set_command(CLI::App& parent) {

@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "base/runtime/async.h"
 #include "base/settings/quantity.h"
 #include "tools/admin/rebalance_progress.h"
@@ -16,9 +18,13 @@ void print_progress(const AdminContext& context, const pb::ClusterStatus& status
   const pb::RebalanceSettings& settings = status.volume().rebalance();
   const std::optional<Duration> remaining_time =
       settings.is_paused() ? std::nullopt : progress.estimate_remaining_time();
+  const bool is_blocked = !settings.is_paused() && progress.is_blocked();
+  const std::vector<std::string> blockers =
+      is_blocked ? list_rebalance_blockers(status) : std::vector<std::string>();
   if (context.prints_json) {
     print_json({{"balanced", status.is_balanced()},
                 {"paused", settings.is_paused()},
+                {"blockers", blockers},
                 {"remaining_slot_count", status.remaining_slot_count()},
                 {"remaining_bytes", status.remaining_bytes()},
                 {"active_move_count", status.moves_size()},
@@ -30,6 +36,12 @@ void print_progress(const AdminContext& context, const pb::ClusterStatus& status
   if (status.is_balanced()) {
     fmt::print("Balanced: {} replica sets, configuration version {}\n", status.sets_size(),
                status.config_version());
+    return;
+  }
+  if (!blockers.empty()) {
+    fmt::print("Blocked: {} slots and about {} left: {}\n", status.remaining_slot_count(),
+               format_rounded_size(status.remaining_bytes()), fmt::join(blockers, "; "));
+    std::fflush(stdout);
     return;
   }
   const std::uint64_t limit = settings.max_bytes_per_second();

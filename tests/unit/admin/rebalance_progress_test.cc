@@ -40,6 +40,19 @@ TEST(RebalanceProgressTest, EstimatesFromSlotsOnceAMoveHasFinished) {
   EXPECT_EQ(progress.estimate_remaining_time(), 16s);
 }
 
+TEST(RebalanceProgressTest, HasNoEstimateWhileEveryMoveFails) {
+  RebalanceProgress progress;
+  progress.add_sample(MonotonicTime(0s), make_status(100, 1000, 1, 50));
+  pb::ClusterStatus status = make_status(80, 800, 2, 50);
+  progress.add_sample(MonotonicTime(1s), status);
+  status.mutable_moves(0)->set_error("unavailable");
+  progress.add_sample(MonotonicTime(3s), status);
+  EXPECT_TRUE(progress.is_blocked());
+  EXPECT_EQ(progress.estimate_remaining_time(), std::nullopt);
+  progress.add_sample(MonotonicTime(4s), make_status(80, 800, 2, 60));
+  EXPECT_EQ(progress.estimate_remaining_time(), 16s);
+}
+
 TEST(RebalanceProgressTest, IgnoresACounterThatRestartsAndForgetsOldSamples) {
   RebalanceProgress progress;
   progress.add_sample(MonotonicTime(0s), make_status(100, 1000, 1, 0));

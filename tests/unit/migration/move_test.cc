@@ -30,8 +30,13 @@ struct TestMove {
         parse_command(fmt::format("advance_move {{ epoch: 2 phase: {} }}", pb::MovePhase_Name(phase))));
   }
 
+  void extend_checksum() { source.apply(parse_command("advance_move { epoch: 2 extends_checksum: true }")); }
+
   void send_import(const Import& import) {
-    status = destination.call(import.request, import.payloads, Role::kServer).response.move_status();
+    const SetReply reply = destination.call(import.request, import.payloads, Role::kServer);
+    status = reply.response.move_status();
+    if (reply.get_status().code() == ErrorCode::kCorruption) ++mismatch_count;
+    SHOAL_CHECK(mismatch_count <= 1, "a repeated copy has failed its verification too");
   }
 
   Import build_import(TestSet& set, ScanHistory& set_history) {
@@ -68,6 +73,7 @@ struct TestMove {
   std::vector<Import> imports;
   ScanHistory history;
   std::uint64_t batch_count = 0;
+  int mismatch_count = 0;
 };
 
 TEST(Move, RequestThatRanAtTheSourceDoesNotRunAtADestinationThatKnowsAnEarlierOneOfItsChannel) {
@@ -144,6 +150,52 @@ TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
   };
   ASSERT_TRUE(scan_slots(move.destination.get_state().store, kAllSlots, "", SIZE_MAX, count_record));
   EXPECT_EQ(record_count, 1);  // The root directory.
+}
+
+TEST(Move, ChecksumFollowsChangesOnBothSidesOfItsCursor) {
+  TestMove move;
+  std::vector<InodeId> inode_ids(1000);
+  for (std::size_t index = 0; index < inode_ids.size(); ++index)
+    inode_ids[index] = move.source.create_file(std::to_string(index), "old");
+  move.begin();
+  for (const bool is_complete : {false, true}) {
+    move.extend_checksum();
+    ASSERT_EQ(move.source.get_moves().get_checksum()->is_complete(), is_complete);
+    while (!move.status.progress().scan_finished()) move.send_next_batch();
+    for (int index = 0; index < 10; ++index) {
+      move.source.write_first_chunk(inode_ids[index], 0, "replaced");
+      move.source.create_file(fmt::format("{}{}", is_complete, index), "new");
+    }
+  }
+  move.finish();
+  EXPECT_TRUE(move.imports.back().request.import_batch().has_expected_checksum());
+  EXPECT_EQ(move.mismatch_count, 0);
+}
+
+TEST(Move, IncompleteCopyIsRepeatedAfterTheHandoff) {
+  TestMove move;
+  const InodeId inode_id = move.source.create_file("file", "content");
+  move.begin();
+  move.extend_checksum();
+  TestMove::Import import = move.build_import(move.source, move.history);
+  import.request.mutable_import_batch()->clear_records();
+  import.payloads.clear();
+  move.send_import(import);
+  move.finish();
+  EXPECT_EQ(move.mismatch_count, 1);
+  EXPECT_EQ(move.destination.read_first_chunk(inode_id), "content");
+}
+
+TEST(Move, GapInTheChangeLogFailsTheExport) {
+  TestMove move;
+  move.begin();
+  while (!move.status.progress().scan_finished()) move.send_next_batch();
+  move.source.create_file("file", "content");
+  move.source.get_state().store.remove(make_key(Table::kChangeLog, std::uint64_t{1}));
+  EXPECT_EQ(build_export_batch(move.source.get_state(), move.source.get_moves(), move.history,
+                               move.status.progress(), 1)
+                .code(),
+            ErrorCode::kCorruption);
 }
 
 TEST(Move, CancellationKeepsTheSlotsAndDiscardsTheCopyDespiteRepeatedBatches) {

@@ -1,0 +1,48 @@
+# Scans that omit records
+
+**How it showed.** With one flipped bit in a leader's table, RocksDB ended a scan early and reported success. A listing had 34,755 of 40,000 names,
+and after a drain all 400 sampled files gave `EIO` on every replica. One read option fixes that bug (rocksdb-assumptions.md).
+The design was at fault too: three replicas protected nothing, because the leader's scan alone decided what was copied before all three purged.
+
+**Rule.** Before data is destroyed, the read that justifies it must match a second replica's, or a counter that the writes have kept.
+
+## Where a read leads to a deletion
+
+| Step | An omitted record caused | Check | Scenario |
+|---|---|---|---|
+| A move's scan, then its purge | Files lost on all replicas | `MoveChecksum`, and `confirm_writes` | `move-with-persistent-omission`, `move-with-transient-omission` |
+| A move's change log | The same | Its ids are consecutive | Unit test |
+| Widening | Lost names | `entry_count`, and a lookup of each entry | `widening-with-omission` |
+| `rmdir` of a wide directory | Files without a directory | `confirm_writes` | `rmdir-with-omission` |
+| Recovery of a transaction, from decisions that a scan loaded | Half of a rename aborted | `confirm_writes` | `transaction-recovery-with-omission` |
+| The sweep of chunks. Its lookup passes a key filter that a scan built | Content replaced by zeros | `confirm_writes` | `chunk-sweep-with-omission` |
+| `load_extents`, then hole punching | Blobs destroyed on one replica | The segment's live bytes | `hole-punching-with-omission` |
+| `load_usage_table`, then the deletion of segments | The same | A lookup for each other file | `startup-with-omission` |
+| A rebuild or a replacement | Nothing: a copy's digest has no vote | Unchanged | `rebuild-with-omission` |
+| `rmdir` of a narrow directory | Nothing: it reads `entry_count` | Unchanged | |
+| Other scans in `apply`: purges, discards, trims, block maps | One replica diverges, and is replaced | Unchanged | |
+| The leader's scans for garbage | Garbage stays longer | Unchanged | |
+
+Each scenario of a new check loses data if its `SafetyRule` is disabled.
+
+## Options for moves
+
+| Option | Verdict |
+|---|---|
+| Compare snapshots after the handoff, and only then purge | Not built. The destination would serve and change an incomplete copy, and nothing could merge the two |
+| A digest of the whole source before each move | Not built. Each move would scan the whole index, and a transient omission in the export would pass |
+| Permanent counters for each slot | Not built. Every write would need a lookup, existing data a migration, and a count misses stale values |
+| **A logged checksum of the moving slots, compared before the handoff** | A failure is an ordinary cancellation, with its warning and its retry. The pause gets no new step |
+
+It costs the source one commit for each 2,048 records, and one lookup for each write to a moving slot.
+The first version hashed a newly written blob as a removal, which every directed scenario missed, because none wrote during its move. A unit test found it.
+
+An inconsistent segment is kept, and does not stop its member. If the counter were wrong by a bug, all three members would stop.
+
+## What remains
+
+- A leader with a faulty scan can return an incomplete listing. A program may act on it.
+- A move does not verify retry records, since an import merges them. If one is omitted, a repeated request can run twice.
+- A member that was rebuilt from the faulty one can confirm its writes while the third is down. Refusing that would stop moves and `rmdir` in such a set.
+- If an omission persists and a rebuild has copied it, the set's state is disputed, and it serves nothing. The complete member keeps its data.
+- A move that began under an earlier disk format finishes without a checksum.

@@ -1,0 +1,14 @@
+# Verdicts on the known issues of moves and scans
+
+| Known issue | Test | Verdict | Evidence |
+|---|---|---|---|
+| A damaged table shortens a listing, and a drain then loses files | `storage/damaged-table-truncates-scan` and `.move` | Fixed | incomplete-scans.md |
+| A drain is accepted although an unmeasured slot fits nowhere | `namespace/drain-accepted-with-unmeasured-slot` | Turned into a clear error | The unchanged test passes without its marker |
+| A move waits while a member of its destination is down | `namespace/degraded-destination-delays-move` | No bug: a limit | Nothing is lost, and files stay available. A purge before three members have the copy would let a revival of the destination lose old files |
+| A scan stalls on tombstones | | Open, as a delay | It gives no wrong answer, so its row is now among the delays. A bound in `apply` would depend on each replica's compactions, and make them diverge |
+
+**Unmeasured slots.** Refusing every unfinished measurement would refuse nearly every drain of a large set. The unmeasured bytes
+instead count as one slot, which is the worst case. A set whose unmeasured data exceeds the free space of each other set still needs `--allow-unmeasured`.
+
+**A replaced test.** `degraded-destination-delays-move` required that the move finish with two members, which the design refuses.
+With the same fault and timeouts, it now requires readable files, the cause in the output of `rebalance wait`, and the end of the move after the restart.
