@@ -1,6 +1,5 @@
 #include "mount/procfs/native_call.h"
 
-#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -16,12 +15,18 @@ namespace {
 // do.
 bool has_ambiguous_number([[maybe_unused]] const SystemCall& call) {
 #ifdef __x86_64__
+  constexpr std::uint64_t kMinAddress = 4096;
   // The counterparts are mount and symlink, whose second argument is an address.
-  if (call.number == SYS_access || call.number == SYS_mkdir) return call.arguments[1] > ALLPERMS;
-  constexpr auto kUnambiguousNumbers =
-      std::to_array<long>({SYS_open, SYS_openat, SYS_openat2, SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx,
-                           SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat, SYS_mkdirat,
-                           SYS_linkat, SYS_symlinkat, SYS_faccessat, SYS_faccessat2});
+  if (call.number == SYS_access || call.number == SYS_mkdir) return call.arguments[1] >= kMinAddress;
+  // The counterpart is open, whose first argument is an address.
+  if (call.number == SYS_fstat) return call.arguments[0] >= kMinAddress;
+  constexpr auto kUnambiguousNumbers = std::to_array<long>(
+      {SYS_open,      SYS_openat,   SYS_openat2,   SYS_stat,      SYS_lstat,      SYS_newfstatat,
+       SYS_statx,     SYS_rename,   SYS_renameat,  SYS_renameat2, SYS_unlink,     SYS_unlinkat,
+       SYS_mkdirat,   SYS_linkat,   SYS_symlinkat, SYS_faccessat, SYS_faccessat2, SYS_chdir,
+       SYS_fchdir,    SYS_execve,   SYS_truncate,  SYS_symlink,   SYS_readlink,   SYS_readlinkat,
+       SYS_chmod,     SYS_fchmodat, SYS_fchownat,  SYS_utimensat, SYS_statfs,     SYS_setxattr,
+       SYS_lsetxattr, SYS_getxattr, SYS_lgetxattr, SYS_listxattr});
   return !call.is_io_uring_worker && std::ranges::count(kUnambiguousNumbers, call.number) == 0;
 #else
   return false;
