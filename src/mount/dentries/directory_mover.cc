@@ -259,7 +259,7 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   if (inode_id == 0) co_return true;
   const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
-  const DirectoryUses uses = co_await scanner_.scan_uses();
+  const DirectoryUses uses = co_await scanner_.scan_descriptors();
   if (!may_have_mounts(uses, node_id)) {
     // That restores the entry, unless the kernel has forgotten the node by then.
     request_move(node_id, kRevalidationDelay);

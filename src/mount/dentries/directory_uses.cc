@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "mount/procfs/process_scan.h"
-
 namespace shoal {
 namespace {
 
@@ -24,7 +22,12 @@ Task<DirectoryUses> DirectoryUseScanner::scan_uses() {
 }
 
 Task<DirectoryUses> DirectoryUseScanner::scan_threads() {
-  needs_thread_scan_ = true;
+  next_scope_.includes_threads = true;
+  return scan_uses();
+}
+
+Task<DirectoryUses> DirectoryUseScanner::scan_descriptors() {
+  next_scope_.includes_descriptors = true;
   return scan_uses();
 }
 
@@ -45,10 +48,10 @@ std::pair<NodeId, bool> DirectoryUseScanner::find_last_directory(const path& rel
 
 Task<> DirectoryUseScanner::run_scan() {
   ++started_count_;
-  const bool includes_threads = std::exchange(needs_thread_scan_, false);
+  const ScanScope scope = std::exchange(next_scope_, {});
   const auto found = std::make_shared<ProcessUses>();
-  const std::function<int()> scan = [found, device = kernel_.get_mount_point().device, includes_threads] {
-    *found = scan_processes(device, includes_threads);
+  const std::function<int()> scan = [found, device = kernel_.get_mount_point().device, scope] {
+    *found = scan_processes(device, scope);
     return 0;
   };
   co_await kernel_.call(scan);
@@ -66,7 +69,7 @@ Task<> DirectoryUseScanner::run_scan() {
   });
   for (const auto& [node_id, time] : mount_times_) add_with_ancestors(node_id, uses_.nodes_with_mounts);
   uses_.used_nodes = uses_.nodes_with_mounts;
-  if (includes_threads) thread_directories_ = std::move(found->thread_directories);
+  if (scope.includes_threads) thread_directories_ = std::move(found->thread_directories);
   std::ranges::copy(thread_directories_, std::back_inserter(found->working_directories));
   for (const InodeId inode_id : found->working_directories)
     add_with_ancestors(nodes_.find_node(inode_id), uses_.used_nodes);

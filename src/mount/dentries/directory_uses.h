@@ -14,6 +14,7 @@
 #include "base/runtime/async.h"
 #include "mount/dentries/node_table.h"
 #include "mount/kernel/kernel_caller.h"
+#include "mount/procfs/process_scan.h"
 
 namespace shoal {
 
@@ -33,6 +34,8 @@ class DirectoryUseScanner {
   Task<DirectoryUses> scan_uses();
   // Also reads the working directory of each thread, which later scans reuse.
   Task<DirectoryUses> scan_threads();
+  // Also finds the mount namespaces that only a descriptor holds.
+  Task<DirectoryUses> scan_descriptors();
   // Its nodes may have been forgotten since.
   [[nodiscard]] const DirectoryUses& get_last_uses() const { return uses_; }
 
@@ -48,7 +51,7 @@ class DirectoryUseScanner {
   std::uint64_t started_count_ = 0;
   std::uint64_t finished_count_ = 0;
   DirectoryUses uses_;
-  bool needs_thread_scan_ = false;
+  ScanScope next_scope_;
   std::vector<InodeId> thread_directories_;
   absl::flat_hash_map<NodeId, MonotonicTime> mount_times_;  // When each node was last seen above a mount.
   Notifier finished_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <glob.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 #include <unistd.h>
@@ -56,18 +57,46 @@ std::vector<path> list_mount_points(const std::map<int, MountRecord>& mounts, de
   return mount_points;
 }
 
+bool is_mount_namespace_name(std::string_view name) { return name.starts_with("mnt:["); }
+
+// /proc shows the mounts of a namespace only through a thread in it, so the calling thread enters each one
+// that is not in `scanned_ids`.
+void add_namespace_mount_points(const std::vector<path>& namespace_paths, std::set<FileId> scanned_ids,
+                                dev_t device, std::vector<path>& mount_points) {
+  if (namespace_paths.empty()) return;
+  const FileDescriptor thread_directory(::open("/proc/thread-self", O_PATH | O_CLOEXEC));
+  const dev_t namespace_device = get_file_id(thread_directory.get(), "ns/mnt").first;
+  std::vector<FileDescriptor> namespaces;
+  for (const path& namespace_path : namespace_paths) {
+    // The path can lead to any file by now.
+    const FileDescriptor file(::open(namespace_path.c_str(), O_PATH | O_CLOEXEC));
+    const FileId file_id = get_file_id(file.get(), "");
+    if (file_id.first != namespace_device || !scanned_ids.insert(file_id).second) continue;
+    const std::string link_name = "fd/" + std::to_string(file.get());
+    namespaces.emplace_back(::openat(thread_directory.get(), link_name.c_str(), O_RDONLY | O_CLOEXEC));
+  }
+  for (const FileDescriptor& mount_namespace : namespaces) {
+    if (::unshare(CLONE_FS) != 0 || ::setns(mount_namespace.get(), CLONE_NEWNS) != 0 ||
+        ::fchdir(thread_directory.get()) != 0)
+      continue;
+    std::ifstream text("mountinfo");
+    std::ranges::move(parse_mount_points(text, device), std::back_inserter(mount_points));
+  }
+}
+
 }  // namespace
 
-ProcessUses scan_processes(dev_t device, bool includes_threads) {
+ProcessUses scan_processes(dev_t device, ScanScope scope) {
   const std::uint64_t init_mount_id = read_cached_status("/proc/1/root").stx_mnt_id;
   ProcessUses uses;
   // A process sees only the mounts of its namespace that are below its root.
   std::set<std::pair<FileId, FileId>> views;
+  std::vector<path> namespace_paths;
   std::error_code error;
   for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
        process.increment(error)) {
     if (std::isdigit(process->path().filename().native().front()) == 0) continue;
-    if (includes_threads) add_thread_directories(process->path(), device, uses.thread_directories);
+    if (scope.includes_threads) add_thread_directories(process->path(), device, uses.thread_directories);
     const struct statx directory = read_cached_status(process->path() / "cwd");
     const dev_t directory_device = makedev(directory.stx_dev_major, directory.stx_dev_minor);
     if (directory_device == device) uses.working_directories.push_back(directory.stx_ino);
@@ -86,8 +115,18 @@ ProcessUses scan_processes(dev_t device, bool includes_threads) {
     for (const auto& [mount_id, mount] : mounts) {
       if (mount.device == device)
         uses.own_mounts.try_emplace(mount_id, mount.root, process->path() / ("root" + mount.mount_point));
+      if (is_mount_namespace_name(mount.root))
+        namespace_paths.push_back(process->path() / ("root" + mount.mount_point));
     }
   }
+  if (scope.includes_descriptors) {
+    std::ranges::copy_if(list_descriptor_paths(), std::back_inserter(namespace_paths), [&](const path& link) {
+      return is_mount_namespace_name(std::filesystem::read_symlink(link, error).native());
+    });
+  }
+  std::set<FileId> scanned_ids;
+  for (const auto& [namespace_id, root_id] : views) scanned_ids.insert(namespace_id);
+  add_namespace_mount_points(namespace_paths, std::move(scanned_ids), device, uses.mount_points);
   return uses;
 }
 

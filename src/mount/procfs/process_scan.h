@@ -18,7 +18,13 @@ struct ProcessUses {
   std::map<int, std::pair<std::filesystem::path, std::filesystem::path>> own_mounts;
 };
 
-ProcessUses scan_processes(dev_t device, bool includes_threads);
+struct ScanScope {
+  bool includes_threads = false;
+  bool includes_descriptors = false;  // They can hold mount namespaces without a process.
+};
+
+// The calling thread must end afterwards, because it can be left in another mount namespace.
+ProcessUses scan_processes(dev_t device, ScanScope scope);
 // Returns the paths in /proc that may lead to `device`.
 std::vector<std::filesystem::path> list_process_paths(dev_t device);
 // Returns the path in /proc of every descriptor.

@@ -1,6 +1,7 @@
 """A directory's old name is looked up before this mount has followed its rename. A mount point is below it.
 
-With --hidden-mount only a mount namespace without a process has that mount. With --control the mount follows first.
+With --hidden-mount only a mount namespace without a process has that mount, and the lookup may give EINTR.
+With --control the mount follows first.
 """
 # Properties: seconds=15 timeout=200 variant=hidden-mount
 import concurrent.futures
@@ -8,21 +9,34 @@ import os
 import subprocess
 import sys
 
-from harness import IS_CONTROL, DirectoryLock, LocalCluster, get_call_result, require, run_test
+from harness import IS_CONTROL, TEST_DIRECTORY, DirectoryLock, LocalCluster, get_call_result, require, run_test
 
 IS_HIDDEN = "--hidden-mount" in sys.argv
 
 
-def test_lookup():
-    cluster = LocalCluster(3)
-    remote, local = (cluster.mount_volume(name) for name in ("remote", "local"))
-    os.makedirs(remote + "/old/job/output")
-    command = ["unshare", "-m", "sh", "-c", f"mount -t tmpfs results {local}/old/job/output && echo && exec cat"]
+def mount_in_namespace(mount_point, reference_type):
+    """Returns a path of a new mount namespace, which only a reference of `reference_type` holds."""
+    script = f"mount -t tmpfs results {mount_point} && echo && exec cat"
+    if reference_type == "bind mount":
+        os.mknod(file_path := TEST_DIRECTORY + "/namespace")
+        script = f"unshare --mount={file_path} {script}"
+    # The bind mount needs ascending namespace ids, which recent kernels issue only within one CPU.
+    command = ["taskset", "-c", str(min(os.sched_getaffinity(0))), "unshare", "-m", "sh", "-c", script]
     holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     require(holder.stdout.readline(), "tmpfs was not mounted")
-    namespace = os.open(f"/proc/{holder.pid}/ns/mnt", os.O_RDONLY)
-    if IS_HIDDEN:
+    if reference_type == "descriptor":
+        descriptor = os.open(f"/proc/{holder.pid}/ns/mnt", os.O_RDONLY)
         holder.communicate()
+        return f"/proc/{os.getpid()}/fd/{descriptor}"
+    os.dup(holder.stdin.fileno())  # Keeps cat running.
+    return f"/proc/{holder.pid}/" + ("ns/mnt" if reference_type == "process" else "root" + file_path)
+
+
+def test_lookup(cluster, reference_type):
+    parent_name = reference_type.replace(" ", "-")
+    remote, local = (f"{cluster.mount_volume()}/{parent_name}" for _ in range(2))
+    os.makedirs(remote + "/old/job/output")
+    namespace_path = mount_in_namespace(local + "/old/job/output", reference_type)
     lock = DirectoryLock(cluster, local + "/old")
     if not IS_CONTROL:
         lock.acquire()
@@ -32,10 +46,16 @@ def test_lookup():
     lookup = concurrent.futures.ThreadPoolExecutor().submit(get_call_result, os.stat, local + "/old/job")
     concurrent.futures.wait([lookup], 10 if IS_HIDDEN else 60)
     lock.release()
-    if lookup.result() != "ENOENT":
-        return f"stat of the old name gave {lookup.result()}"
-    mounts = subprocess.check_output(["nsenter", f"--mount=/proc/{os.getpid()}/fd/{namespace}", "cat", "/proc/mounts"])
-    return b"\nresults " not in mounts and "the mount below the directory was detached"
+    result = lookup.result()
+    if b"\nresults " not in subprocess.check_output(["nsenter", f"--mount={namespace_path}", "cat", "/proc/mounts"]):
+        return f"the mount below the directory was detached, reference_type={reference_type}"
+    return result not in (("ENOENT", "EINTR") if IS_HIDDEN else ("ENOENT",)) and f"stat of the old name gave {result}"
 
 
-run_test(test_lookup)
+def list_violations():
+    cluster = LocalCluster(3)
+    reference_types = ["descriptor", "bind mount"] if IS_HIDDEN else ["process"]
+    return list(filter(None, (test_lookup(cluster, reference_type) for reference_type in reference_types)))
+
+
+run_test(list_violations)
