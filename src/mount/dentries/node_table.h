@@ -84,6 +84,8 @@ struct NodeState {
   // The latest reply to a SETATTR or LINK, and its permissions. See PermissionInstaller.
   std::shared_ptr<TrackedReply> unconditional_reply;
   PermissionBits unconditional_permissions;
+  // Earlier values of `sent_permissions` that the kernel's inode may have.
+  std::vector<PermissionBits> former_permissions;
   std::vector<std::uint32_t> former_uids;  // The owners that other clients have replaced.
 };
 

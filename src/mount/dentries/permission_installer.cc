@@ -16,6 +16,8 @@ namespace {
 
 constexpr Duration kMinWriteDelay = 50ms;
 constexpr Duration kRefreshRetryInterval = 2s;
+// For the requests that were created before a notification to arrive.
+constexpr Duration kRequestArrivalTimeout = 2s;
 constexpr int kMaxDiscardCount = 10000;
 
 bool is_reported_as(PermissionBits sent, PermissionBits reported) {
@@ -29,6 +31,11 @@ bool may_restore_old_permissions(const NodeState& node) {
          node.unconditional_permissions != node.sent_permissions;
 }
 
+void add_former_permissions(NodeState& node, const PermissionBits& permissions) {
+  if (permissions != node.sent_permissions && std::ranges::count(node.former_permissions, permissions) == 0)
+    node.former_permissions.push_back(permissions);
+}
+
 // Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
 int refresh_inode(const FileDescriptor& node, struct statx& status) {
   if (!node) return errno;
@@ -40,6 +47,20 @@ int refresh_inode(const FileDescriptor& node, struct statx& status) {
 
 }  // namespace
 
+bool may_revoke_right(const PermissionBits& former, const PermissionBits& current, std::uint32_t uid) {
+  if (((former.mode ^ current.mode) & ~ACCESSPERMS) != 0) return true;
+  // fs.protected_regular and its variants depend on the owner and the mode of a sticky directory.
+  if ((current.mode & S_ISVTX) != 0) return former != current;
+  const bool is_owner = uid == current.uid;
+  if (is_owner && S_ISDIR(current.mode) && (current.mode & S_IRWXU) == S_IRWXU) return false;
+  if (former.uid != current.uid || former.gid != current.gid) return true;
+  // The kernel ignores an ACL while the group's bits are 0.
+  if (!is_owner && (former.mode & S_IRWXG) == 0 && (former.mode & S_IRWXO) != 0) return true;
+  // With CAP_DAC_OVERRIDE, any of these bits permits an execution.
+  const std::uint32_t execute_bits = S_ISDIR(current.mode) ? 0 : S_IXUSR | S_IXGRP | S_IXOTH;
+  return (former.mode & ~current.mode & (execute_bits | (is_owner ? S_IRWXU : S_IRWXG | S_IRWXO))) != 0;
+}
+
 bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& attributes) {
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return true;
@@ -47,6 +68,7 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
   const PermissionBits previous = std::exchange(node->sent_permissions, PermissionBits::extract(attributes));
   if (previous.mode != 0 && previous != node->sent_permissions) {
     node->has_installed_permissions = false;
+    add_former_permissions(*node, previous);
     invalidations_.erase(node_id);
   }
   if (previous.mode != 0 && previous.uid != attributes.uid &&
@@ -69,7 +91,8 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
   NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return;
   node->access_time = attributes.access_time;
-  node->sent_permissions = PermissionBits::extract(attributes);
+  if (node->has_installed_permissions) node->former_permissions.clear();
+  add_former_permissions(*node, std::exchange(node->sent_permissions, PermissionBits::extract(attributes)));
   nodes_.update_attributes(node_id, attributes);
   // This caller holds the inode's lock, so the previous such reply has been applied.
   node->unconditional_reply = replies_.add_reply(thread_id, node_id);
@@ -111,7 +134,8 @@ Task<bool> PermissionInstaller::wait_for_installation(NodeId node_id, Duration t
   co_return installation->released_count >= waiter_number;
 }
 
-Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, Duration timeout) {
+Task<bool> PermissionInstaller::prepare_check(NodeId node_id, CallingThread thread, Duration timeout) {
+  const pid_t thread_id = thread.thread_id;
   const bool is_installed = co_await wait_for_installation(node_id, timeout);
   if (is_installed) co_return true;
   if (Invalidation* invalidation = invalidations_.find(node_id)) {
@@ -123,7 +147,19 @@ Task<bool> PermissionInstaller::prepare_check(NodeId node_id, pid_t thread_id, D
     }
   }
   record_caller(node_id, thread_id);
+  if (thread_id == 0 && may_check_without_proof(node_id, thread.uid)) co_return true;
   co_return co_await is_calling_fstat(thread_id);
+}
+
+bool PermissionInstaller::may_check_without_proof(NodeId node_id, std::uint32_t uid) {
+  const NodeState* node = nodes_.find_state(node_id);
+  const Invalidation* invalidation = invalidations_.find(node_id);
+  const bool follows_notification =
+      invalidation != nullptr && loop_.now() - invalidation->sent_at >= kRequestArrivalTimeout;
+  return node != nullptr && (follows_notification || may_restore_old_permissions(*node)) &&
+         std::ranges::none_of(node->former_permissions, [&](const PermissionBits& former) {
+           return may_revoke_right(former, node->sent_permissions, uid);
+         });
 }
 
 void PermissionInstaller::record_caller(NodeId node_id, pid_t thread_id) {
@@ -183,6 +219,7 @@ Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
       if (!is_applied) co_return;
     }
     kernel_.invalidate_attributes(node_id);
+    invalidations_[node_id].sent_at = loop_.now();
   }
   invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
 }
@@ -205,6 +242,7 @@ Task<> PermissionInstaller::install_permissions(NodeId node_id) {
     if (NodeState* node = nodes_.find_state(node_id)) {
       if (may_restore_old_permissions(*node)) continue;
       node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
+      if (node->has_installed_permissions) node->former_permissions.clear();
     }
     discard_count = 0;
     installation->released_count = waiter_count;

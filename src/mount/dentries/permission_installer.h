@@ -10,6 +10,10 @@
 // check then succeeds only if its request was created after the notification, because only a reply with the
 // same permissions can supersede its reply. Writes and notifications can supersede the reply for any other
 // node, so its checks fail while the thread cannot reach it.
+//
+// A caller without an id can provide neither that proof nor that of an applied SETATTR. Its check proceeds
+// after a timeout if no former permissions could grant it a revoked right. The timeout only chooses between
+// ESTALE and a possible EACCES.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -25,6 +29,10 @@
 #include "mount/kernel/own_request_clock.h"
 
 namespace shoal {
+
+// False only if `current` permits all that `former` does to user `uid`, with any groups, capabilities and
+// ACL.
+bool may_revoke_right(const PermissionBits& former, const PermissionBits& current, std::uint32_t uid);
 
 class PermissionInstaller {
  public:
@@ -48,9 +56,8 @@ class PermissionInstaller {
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
   Task<bool> wait_for_installation(NodeId node_id, Duration timeout);
-  // For a GETATTR, if record_permissions has returned false. Returns false if
-  // a permission check could use older permissions after the reply.
-  Task<bool> prepare_check(NodeId node_id, pid_t thread_id, Duration timeout);
+  // For a GETATTR, if record_permissions has returned false. Returns false if the request must fail.
+  Task<bool> prepare_check(NodeId node_id, CallingThread thread, Duration timeout);
   // Call it before a reply to the thread. Its next request is then known to follow the node's invalidation.
   void record_caller(NodeId node_id, pid_t thread_id);
   // The end of each write makes the kernel discard the installing reply. But that reply can also wait for the
@@ -62,6 +69,7 @@ class PermissionInstaller {
  private:
   // The notification for a directory's current permissions.
   struct Invalidation {
+    MonotonicTime sent_at;
     MonotonicTime next_refresh_time;
     absl::flat_hash_set<pid_t> answered_thread_ids;
     std::shared_ptr<TrackedReply> first_check_reply;  // The kernel has the permissions once it is applied.
@@ -85,6 +93,7 @@ class PermissionInstaller {
   Task<> invalidate_directory(NodeId node_id);
   // Returns false if the reply to a SETATTR or LINK could still overwrite the installed permissions.
   Task<bool> wait_for_unconditional_reply(NodeId node_id);
+  [[nodiscard]] bool may_check_without_proof(NodeId node_id, std::uint32_t uid);
   Task<bool> is_calling_fstat(pid_t thread_id);
   [[nodiscard]] bool needs_installation(NodeId node_id);
 

@@ -72,7 +72,7 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
   if (is_own) {
     permissions_.record_refresh(node_id, *attributes);
   } else if (!permissions_.record_permissions(node_id, *attributes) && !has_handle) {
-    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread_id(),
+    const bool may_reply = co_await permissions_.prepare_check(node_id, request.get_thread(),
                                                                get_installation_timeout(request, node_id));
     if (!may_reply) co_return ErrorCode::kStaleHandle;
   }
