@@ -87,6 +87,8 @@ struct NodeState {
   // Earlier values of `sent_permissions` that the kernel's inode may have.
   std::vector<PermissionBits> former_permissions;
   std::vector<std::uint32_t> former_uids;  // The owners that other clients have replaced.
+  // Stands for the call that held the inode's lock when the current owner was installed.
+  std::shared_ptr<TrackedReply> former_owner_reply;
 };
 
 class NodeTable {

@@ -71,9 +71,10 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
     add_former_permissions(*node, previous);
     invalidations_.erase(node_id);
   }
-  if (previous.mode != 0 && previous.uid != attributes.uid &&
-      std::ranges::count(node->former_uids, previous.uid) == 0)
-    node->former_uids.push_back(previous.uid);
+  if (previous.mode != 0 && previous.uid != attributes.uid) {
+    node->former_owner_reply.reset();
+    if (std::ranges::count(node->former_uids, previous.uid) == 0) node->former_uids.push_back(previous.uid);
+  }
   nodes_.update_attributes(node_id, attributes);
   return node->has_installed_permissions;
 }
@@ -99,12 +100,15 @@ void PermissionInstaller::record_applied_permissions(NodeId node_id, const Attri
   node->unconditional_permissions = node->sent_permissions;
 }
 
-std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, CallingThread thread) {
+std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_id, CallingThread thread,
+                                                                   bool holds_lock) {
   const NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return std::nullopt;
   const PermissionBits& sent = node->sent_permissions;
-  const bool is_former_owner =
-      thread.uid != sent.uid && std::ranges::count(node->former_uids, thread.uid) != 0;
+  const bool follows_installation =
+      holds_lock && node->former_owner_reply && node->former_owner_reply->is_applied;
+  const bool is_former_owner = !follows_installation && thread.uid != sent.uid &&
+                               std::ranges::count(node->former_uids, thread.uid) != 0;
   if ((is_former_owner || !node->has_installed_permissions) &&
       !has_capabilities_over(thread.thread_id, sent.uid, sent.gid))
     return std::nullopt;
@@ -224,6 +228,14 @@ Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
   invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
 }
 
+void PermissionInstaller::record_installation(NodeId node_id, NodeState& node) {
+  node.former_permissions.clear();
+  // /proc shows the capabilities of the other callers.
+  if (node.former_uids.empty() || node.former_owner_reply || !replies_.has_anonymous_callers()) return;
+  node.former_owner_reply = replies_.add_reply(/*thread_id=*/0, node_id);
+  replies_.schedule_poll(node.former_owner_reply);
+}
+
 Task<> PermissionInstaller::install_permissions(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
   int discard_count = 0;
@@ -242,7 +254,7 @@ Task<> PermissionInstaller::install_permissions(NodeId node_id) {
     if (NodeState* node = nodes_.find_state(node_id)) {
       if (may_restore_old_permissions(*node)) continue;
       node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
-      if (node->has_installed_permissions) node->former_permissions.clear();
+      if (node->has_installed_permissions) record_installation(node_id, *node);
     }
     discard_count = 0;
     installation->released_count = waiter_count;

@@ -50,8 +50,9 @@ class PermissionInstaller {
   // For the replies to SETATTR and LINK, which the kernel applies unconditionally.
   void record_applied_permissions(NodeId node_id, const Attributes& attributes, pid_t thread_id);
   // Returns the owner that the kernel's inode has, if that is known. A former owner may have been checked
-  // before the installation.
-  std::optional<std::uint32_t> find_checked_uid(NodeId node_id, CallingThread thread);
+  // before the installation. `holds_lock` is true if the kernel checks the request under the inode's lock.
+  std::optional<std::uint32_t> find_checked_uid(NodeId node_id, CallingThread thread,
+                                                bool holds_lock = false);
 
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
@@ -90,6 +91,7 @@ class PermissionInstaller {
   // Returns 0 if the kernel has applied a new reply, EAGAIN if it has discarded it, and else an errno.
   Task<int> refresh_permissions(NodeId node_id);
   Task<> install_permissions(NodeId node_id);
+  void record_installation(NodeId node_id, NodeState& node);
   Task<> invalidate_directory(NodeId node_id);
   // Returns false if the reply to a SETATTR or LINK could still overwrite the installed permissions.
   Task<bool> wait_for_unconditional_reply(NodeId node_id);

@@ -30,6 +30,7 @@ std::shared_ptr<TrackedReply> ReplyTracker::add_reply(pid_t thread_id, NodeId lo
 }
 
 void ReplyTracker::record_request(pid_t thread_id) {
+  has_anonymous_callers_ |= thread_id == 0;
   const auto* replies = replies_by_thread_.find(thread_id);
   if (replies == nullptr) return;
   for (const std::weak_ptr<TrackedReply>& reference : *replies) {

@@ -38,6 +38,8 @@ class ReplyTracker {
   // Call these at the arrival of each synchronous request, and after its reply.
   void record_request(pid_t thread_id);
   void record_sent_reply(pid_t thread_id);
+  // True once a thread without an id has sent a request. Only a lock is a proof for it.
+  [[nodiscard]] bool has_anonymous_callers() const { return has_anonymous_callers_; }
 
   // Returns true if `reply` has been applied. Reads /proc, and takes no lock.
   static bool poll_thread(TrackedReply& reply);
@@ -61,6 +63,7 @@ class ReplyTracker {
   NodeTable& nodes_;
   // An eviction loses a proof, and so is safe.
   GenerationCache<pid_t, std::vector<std::weak_ptr<TrackedReply>>> replies_by_thread_{4096};
+  bool has_anonymous_callers_ = false;
   TaskScope tasks_;
 };
 

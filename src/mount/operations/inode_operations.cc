@@ -100,7 +100,8 @@ posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeI
                                                    bool is_open_for_writing) {
   return {.inode_id = nodes_.get_inode_id(node_id),
           .is_open_for_writing = is_open_for_writing,
-          .kernel_checked_uid = permissions_.find_checked_uid(node_id, request.get_thread())};
+          .kernel_checked_uid =
+              permissions_.find_checked_uid(node_id, request.get_thread(), /*holds_lock=*/true)};
 }
 
 Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,
