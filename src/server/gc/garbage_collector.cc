@@ -91,7 +91,7 @@ Timestamp GarbageCollector::get_past_clock(Duration age) const {
 Task<Status> GarbageCollector::remove_keys(std::vector<std::string> keys, Timestamp retry_floor) {
   for (std::size_t index = 0; index < keys.size();) {
     // An unlinked file may have a name that the recovery has yet to find.
-    if (context_.is_fenced()) co_return ErrorCode::kUnavailable;
+    if (get_table(keys[index]) == Table::kOrphan && context_.is_fenced()) co_return ErrorCode::kUnavailable;
     pb::SetCommand command;
     pb::CollectGarbage& garbage = *command.mutable_collect_garbage();
     garbage.set_retry_floor(retry_floor);

@@ -9,8 +9,10 @@ namespace shoal::fsck {
 // Returns the file offset after the last byte of `chunk`, or 0 if it has no data.
 std::uint64_t get_data_end(ChunkIndex index, const pb::Chunk& chunk);
 
-// True if the data of a chunk ends before its last mapped block. A failed write, or a hole that covers a part
-// of a block, can cause that in an intact file. Takes one request for each mapped chunk.
-Task<Result<bool>> has_block_without_data(Router& router, const pb::Attributes& attributes);
+// True if a mapped chunk is missing, or its data ends before its last mapped block. A failed write, or a hole
+// that covers a part of a block, can cause that in an intact file. So without `checks_all_chunks`, the end is
+// compared only if no written_at could show a loss. Takes one request for each mapped chunk.
+Task<Result<bool>> has_block_without_data(Router& router, const pb::Attributes& attributes,
+                                          bool checks_all_chunks);
 
 }  // namespace shoal::fsck

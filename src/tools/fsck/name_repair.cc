@@ -14,6 +14,7 @@ namespace {
 constexpr std::string_view kLostAndFoundName = "lost+found";
 // Bounds the steps of one transaction. The next pass continues.
 constexpr std::size_t kMaxRepairedLinkCount = 64;
+constexpr std::size_t kMaxConcurrentRepairCount = 128;
 constexpr std::uint32_t kMaxRemovedEntryCount = 256;  // In one command.
 
 std::string make_indexed_name(std::string_view name, std::size_t index) {
@@ -100,19 +101,26 @@ class NameRepair {
     co_return directory_ids;
   }
 
-  // Handles the result of one inode's repair, which an earlier repair of this pass may have outdated.
-  Status finish_repair(const Status& status) {
-    if (status.code() != ErrorCode::kStaleHandle) return status;
-    needs_pass_ = true;
-    return {};
+  // Nothing frees an inode that lacks a name. So the recovery must end even if `repair` is refused, as for
+  // space, which only clients can free.
+  Task<Status> try_naming(InodeId inode_id, Task<Status> repair) {
+    const Status status = co_await repair;
+    if (status || status.code() == ErrorCode::kTimeout || status.code() == ErrorCode::kUnavailable)
+      co_return status;
+    session_.get_loop().get_logger().warn("recovery: cannot name inode {} in this pass: {}", inode_id,
+                                          status.error().to_string());
+    co_return {};
   }
 
-  // Only clients can free space, so the recovery must end even if an inode cannot be named.
-  Status finish_naming(InodeId inode_id, const Status& status) {
-    if (status.code() != ErrorCode::kNoSpace) return finish_repair(status);
-    session_.get_loop().get_logger().warn("recovery: cannot name inode {}: {}", inode_id,
-                                          status.error().to_string());
-    return {};
+  Task<Status> run_concurrently(std::vector<Task<Status>> repairs) {
+    for (std::span<Task<Status>> remaining = repairs; !remaining.empty();) {
+      const auto batch = remaining.first(std::min(remaining.size(), kMaxConcurrentRepairCount));
+      remaining = remaining.subspan(batch.size());
+      std::vector<Task<Status>> tasks(std::move_iterator(batch.begin()), std::move_iterator(batch.end()));
+      for (const Status& status : co_await await_all(session_.get_loop(), std::move(tasks)))
+        SHOAL_CO_TRY(status);
+    }
+    co_return {};
   }
 
   // No widening begins on a fenced set, so a narrow directory stays narrow.
@@ -162,10 +170,11 @@ class NameRepair {
   }
 
   Task<Status> raise_link_counts(const FsckReport& report) {
+    std::vector<Task<Status>> repairs;
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (inode.lacks_links()) SHOAL_CO_TRY(finish_repair(co_await raise_link_count(inode)));
+      if (inode.lacks_links()) repairs.push_back(raise_link_count(inode));
     }
-    co_return {};
+    return run_concurrently(std::move(repairs));
   }
 
   Task<Status> repair_entries(const FsckReport& report) {
@@ -175,17 +184,23 @@ class NameRepair {
       std::vector<InodeId>& directory_ids = naming_directory_ids_[inode.inode_id];
       for (const auto& [directory_id, name] : inode.names) directory_ids.push_back(directory_id);
     }
+    std::vector<Task<Status>> file_repairs;
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      Task<Status> repair = S_ISDIR(inode.file_type) ? repair_directory(inode) : add_file_names(inode);
-      const Status status = co_await repair;
-      SHOAL_CO_TRY(finish_naming(inode.inode_id, status));
+      const bool is_directory = S_ISDIR(inode.file_type);
+      Task<Status> repair =
+          try_naming(inode.inode_id, is_directory ? repair_directory(inode) : add_file_names(inode));
+      // The name of a directory depends on those of others, and only one repair may open /lost+found.
+      if (is_directory || lost_and_found_id_ == 0) {
+        SHOAL_CO_TRY(co_await repair);
+      } else {
+        file_repairs.push_back(std::move(repair));
+      }
     }
+    SHOAL_CO_TRY(co_await run_concurrently(std::move(file_repairs)));
     // A cycle of parent ids is a cycle of names only once each directory's name is in its parent.
     if (needs_pass_ || !naming_directory_ids_.empty()) co_return {};
-    for (const InodeId directory_id : report.cyclic_directory_ids) {
-      const Status status = co_await break_cycle(directory_id);
-      SHOAL_CO_TRY(finish_naming(directory_id, status));
-    }
+    for (const InodeId directory_id : report.cyclic_directory_ids)
+      SHOAL_CO_TRY(co_await try_naming(directory_id, break_cycle(directory_id)));
     co_return {};
   }
 

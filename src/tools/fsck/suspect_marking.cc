@@ -152,7 +152,8 @@ class SuspectMarker {
     bool is_suspect = (changed_at > lost_after_ && has_revived_chunk(attributes)) ||
                       (is_inode_revived && has_unfinished_write(stripes));
     if (!is_suspect && (is_inode_revived || request_.recovery.checks_all_files())) {
-      SHOAL_CO_ASSIGN(is_suspect, co_await has_block_without_data(session_.router, attributes));
+      SHOAL_CO_ASSIGN(is_suspect, co_await has_block_without_data(session_.router, attributes,
+                                                                  request_.recovery.checks_all_files()));
     }
     if (!is_suspect) co_return {};
     co_return co_await mark_file(attributes.inode_id(), /*chunk_count=*/0);
