@@ -26,11 +26,25 @@ new entry is on an intact set. So an entry on another set that is later than the
 A fenced volume cannot be helped by its clients, so the job must not depend on them. A public `/lost+found` used to fail the repair, and now gives `/lost+found.1`.
 A lack of space skips the naming. A widening that cannot finish is ignored instead of awaited.
 
+## Measured
+
+One run each, with 300,000 renamed files of one byte in one wide directory on two sets. The 32-core machine had a load average of 100 to 150.
+
+| Revival | Until the volume is healthy | Peak memory of the configuration leader, from 40 MiB |
+|---|---|---|
+| From a survivor that lacked nothing | 5.2 s | 59 MiB |
+| Without a survivor: 75,472 files went to `/lost+found` | 45 s | 152 MiB |
+
+`fsck --accept /` then took 30 s for about as many dangling names. One name at a time, it had taken 54 s for a third of them.
+
 ## Wrong guesses
 
 - The marking took an inode that `get_many_attributes` omitted for missing. That request also omits inodes with large ACLs, so those files would have gone unmarked. Omitted inodes are now read one by one.
 - The first fence skipped the sets whose record had a revival. That includes sets that an earlier release had revived and repaired. Each set now decides for itself.
 - `recovery-under-crashes` reported mixed files in 5 of 8 runs. The scenario had accepted the losses while its readers were still in a backoff.
+- The check in the client's reader was taken to cover every read. A mount also gets a small file's content with its watch, and the kernel reads no file of size 0.
+  Failing the `open` would add a request to it, so the mark gives an empty file one byte, which the acceptance removes.
+- A scan counted as a snapshot only if no set's clock had advanced, so dangling names cost 17 scans. In a fenced volume, the absence of intents suffices.
 - A source whose handoff was complete but unrecorded made the ownership check wait for the store. It now counts like one that is handed off.
 
 ## What stays
@@ -57,4 +71,5 @@ A lack of space skips the naming. A widening that cannot finish is ignored inste
 | `fsck-suspects-timed-out-write` | Set 2 gets a change after the file's last acknowledged write. Without one, that write itself may have been lost |
 | `fsck-suspects-intact-files` | Its inodes are on the revived set, where the block check applies |
 | `FileIsUnverifiedWhileAWriteFromBeforeTheRevivalIsOpen` | Such a file is marked. Replaced by `ReportsASuspectFile`, beside `fsck-omits-interrupted-writes` |
+| `restore-drops-revival`, `restore-adopts-revoked-members`, `isolated-former-members-confirm-writes` | They also wait for the end of the recovery before their next step |
 | Those that read a file whose lost rename left the revived set, that run a workload until just before the failure, or whose survivor missed a recovery | They accept the marks, and then check the content as before |

@@ -16,5 +16,8 @@
 | A restore waits for a lost set without slots | `restore-waits-for-empty-set` | Fixed | The unchanged test passes |
 | A revived source waits for its destination | `revived-source-waits-for-destination` | Clear error | Every recovery needs every set, and the status names the missing one |
 | A revival undoes half of a rename | `revival-splits-rename` | No fix is possible | Rename `a` on the intact set to `b`, or to `c`, on the revived one. Once the transaction's records are collected, every surviving disk is the same in both histories, so no server can restore the name. The file is in `/lost+found`, and a directory has one name before any client is served |
-| An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Open | With its inode on the revived set, a mapped block without data may be a lost removal. A chunk record that exists and has an early `written_at` could clear it, but chunks of earlier formats have none. It is now a spurious `EIO` that `--accept` ends |
+| An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Fixed for revivals | The write time and the epoch of an existing chunk show every loss. A check of all files has no time to compare with, so there it stays a spurious `EIO` that `--accept` ends |
+| A lost write leaves a published file empty | `revival-publishes-empty-file` | Clear error | The library and the mount give `EIO` |
+| Two former members confirm writes | `isolated-former-members-confirm-writes`, `revival-beside-running-members` | Fixed | See [witness-lease.md](witness-lease.md) |
+| All three former members confirm writes | None | No fix is possible within P6 | A complete set that reaches only one client has the same inputs whether the store and the other sets are down, when it must serve, or have revived it |
 | A lost change involved no other set | None | No fix is possible | Overwrite a small file on the lost members, or do not. Every surviving disk is the same |

@@ -8,10 +8,14 @@
 #include <map>
 #include <vector>
 
+#include "base/common/units.h"
 #include "proto/layout.pb.h"
 #include "protocol/slot_map.h"
 
 namespace shoal {
+
+// See server/service/witness_lease.h.
+constexpr Duration kWitnessLeaseTerm = 25s;
 
 class VolumeLayout {
  public:
@@ -26,13 +30,22 @@ class VolumeLayout {
   }
   // Rises whenever any set of the volume may have lost committed changes.
   [[nodiscard]] std::uint64_t get_revival_count() const { return revival_count_; }
-  // While this is less than get_revival_count(), a file may have more names than links.
+  // Only releases before disk format 5 raise it.
   [[nodiscard]] std::uint64_t get_repaired_revival_count() const { return repaired_revival_count_; }
   // The share of the volume's capacity that was free at the last report, from 0 to 1. Only servers know it.
   [[nodiscard]] double get_available_fraction() const { return available_fraction_; }
   void set_space(std::uint64_t available_bytes, std::uint64_t total_bytes) {
     if (total_bytes != 0)
       available_fraction_ = static_cast<double>(available_bytes) / static_cast<double>(total_bytes);
+  }
+  // The last time at which `incarnation_id` is known to have been current. Only servers know it.
+  [[nodiscard]] MonotonicTime get_confirmation_time(std::uint64_t incarnation_id) const {
+    return incarnation_id == confirmed_incarnation_id_ ? confirmation_time_ : MonotonicTime::min();
+  }
+  void record_confirmation(std::uint64_t incarnation_id, MonotonicTime time) {
+    if (time < confirmation_time_) return;
+    confirmed_incarnation_id_ = incarnation_id;
+    confirmation_time_ = time;
   }
   [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
   // Includes removed sets, which have no servers.
@@ -61,6 +74,8 @@ class VolumeLayout {
   std::uint64_t revival_count_ = 0;
   std::uint64_t repaired_revival_count_ = 0;
   double available_fraction_ = 0;
+  std::uint64_t confirmed_incarnation_id_ = 0;
+  MonotonicTime confirmation_time_ = MonotonicTime::min();
   SlotMap slot_map_;
   SlotMap recorded_slot_map_;  // Without redirects.
   std::map<SetId, pb::ReplicaSet> sets_;

@@ -143,6 +143,18 @@ void Heartbeats::update_lease() {
 
 bool Heartbeats::has_lease() const { return node_.loop.now() < lease_expiry_; }
 
+MonotonicTime Heartbeats::get_unanimous_round_time() const {
+  MonotonicTime min_expiry = MonotonicTime::max();
+  int remote_voter_count = 0;
+  for (const auto& [id, member] : quorum_.get_members()) {
+    if (!member.is_voter) continue;
+    ++remote_voter_count;
+    min_expiry = std::min(min_expiry, member.contact.lease_expiry);
+  }
+  if (remote_voter_count < 2 || min_expiry == MonotonicTime::min()) return MonotonicTime::min();
+  return min_expiry - node_.options.get_lease_duration(/*is_idle=*/true);
+}
+
 Future<Status> Heartbeats::confirm_term() {
   // Later waiters share the round that starts when the outstanding one is confirmed, or on the next tick.
   if (waiters_.empty()) request_round();

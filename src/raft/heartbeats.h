@@ -29,6 +29,8 @@ class Heartbeats {
   [[nodiscard]] std::uint64_t get_round() const { return round_; }
   [[nodiscard]] bool has_lease() const;
   [[nodiscard]] MonotonicTime get_lease_expiry() const { return lease_expiry_; }
+  // As in ReplicatedLog.
+  [[nodiscard]] MonotonicTime get_unanimous_round_time() const;
   // Succeeds once a majority has answered a round that started after this call.
   Future<Status> confirm_term();
   void fail_waiters();

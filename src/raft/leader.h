@@ -23,6 +23,9 @@ class Leader {
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
   [[nodiscard]] MonotonicTime get_lease_expiry() const { return heartbeats_.get_lease_expiry(); }
+  [[nodiscard]] MonotonicTime get_unanimous_round_time() const {
+    return heartbeats_.get_unanimous_round_time();
+  }
   Future<Status> confirm_term() { return heartbeats_.confirm_term(); }
   void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
                MonotonicTime deadline = MonotonicTime::max());

@@ -216,6 +216,10 @@ std::uint64_t Replica::get_fully_replicated_index() const {
   return index;
 }
 
+MonotonicTime Replica::get_unanimous_round_time() const {
+  return node_->leader ? node_->leader->get_unanimous_round_time() : MonotonicTime::min();
+}
+
 void Replica::end_retention_before(LogIndex index) {
   if (node_->leader) node_->leader->end_retention_before(index);
 }

@@ -107,6 +107,9 @@ class ReplicatedLog {
   [[nodiscard]] virtual std::uint64_t get_commit_index() const = 0;
   // Returns the last index that every voter is known to have stored. 0 unless this replica leads.
   [[nodiscard]] virtual std::uint64_t get_fully_replicated_index() const = 0;
+  // At most the start of the last heartbeat round that every voter, of at least three, has answered.
+  // MonotonicTime::min() if there was none in this term.
+  [[nodiscard]] virtual MonotonicTime get_unanimous_round_time() const = 0;
 };
 
 }  // namespace shoal

@@ -108,6 +108,11 @@ TEST_F(RejoinTest, TwoRestartedProcessesContinueWithoutTheThird) {
   ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", "3"}));
   for (const std::string& name : cluster.list_nodes()) kill_node(name);
   for (const char* name : {"server-1", "server-2"}) start_node(name);
+  // They elect a leader without the store, but only the store can show that they were not revoked.
+  ASSERT_TRUE(cluster.wait_for_status(
+      [](const json& status) { return status.at("replica_sets").at(0).at("health") == "degraded"; }));
+  ASSERT_TRUE(wait_for_status_text("no set has all its members"));
+  for (const std::string& name : config_servers) start_node(name);
   expect_intact_files();
 }
 

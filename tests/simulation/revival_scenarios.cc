@@ -1,5 +1,6 @@
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -144,6 +145,40 @@ void run_return_after_revival(Simulation& simulation) {
     expect_true(node->get_replica_status().group_id() == 0, "{} was not erased", node->name);
 }
 
+// Two members keep running behind a partition, with a client. They may reach the other set, but neither the
+// store nor the survivor. They must have stopped serving when the recovery ends.
+void run_revival_beside_running_members(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation);
+  options.set_count = 2;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  const InodeId directory_id = test_bed.create_directory_on_set(kSetId).second;
+  const ClientConnection former = test_bed.connect_client("former", 2s);
+  const auto change_directory = [&] {
+    return simulation.run_task(former.client.set_attributes(directory_id, {.permissions = 0700}));
+  };
+  expect_value(change_directory(), "a change before the partition");
+  const NodeList members = shuffle_members(test_bed);
+  const NodeList lost_nodes{members[1], members[2]};
+  for (const Node* other : cluster.list_nodes()) {
+    if (std::ranges::count(lost_nodes, other) != 0) continue;
+    simulation.get_network().block_link(former.machine.get_address(), other->get_address());
+    if (!other->is_config_server && other->get_set_id() == 2) continue;
+    for (const Node* node : lost_nodes)
+      simulation.get_network().block_link(node->get_address(), other->get_address());
+  }
+  simulation.run_for(kOutageDuration);
+  expect_value(change_directory(), "a change with the other set as the witness");
+
+  expect_value(revive_set(test_bed, lost_nodes), "reviving a set");
+  // A reply of set 2 would give the client the new members, through the layout of the former ones.
+  PacketGate layouts(simulation, [](const SetPacket& packet) {
+    return packet.is_reply(pb::SetRequest::kDescribeSet) && packet.request.recovery_version() == 0;
+  });
+  test_bed.wait_for_recovery();
+  expect_true(!change_directory(), "former members confirmed a change after the recovery");
+}
+
 // The survivor was cut off, so a confirmed file is lost, and the plan says so.
 void run_revival_from_lagging_member(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation);
@@ -220,6 +255,7 @@ const DirectedScenarios kScenarios{{"refused-revival", run_refused_revival},
                                    {"restore-from-last-config-server", run_restore_from_last_config_server},
                                    {"revival-after-quick-return", run_revival_after_quick_return},
                                    {"requested-recovery", run_requested_recovery},
+                                   {"revival-beside-running-members", run_revival_beside_running_members},
                                    {"interrupted-revival", run_interrupted_revival},
                                    {"return-after-revival", run_return_after_revival},
                                    {"revival-from-lagging-member", run_revival_from_lagging_member}};

@@ -129,7 +129,7 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache || permit_sequence != watch->permit.sequence) co_return {};
   if (reads_content && attributes.size() <= WatchOptions::kMaxContentSize &&
-      !attributes.has_writable_pages()) {
+      !attributes.has_writable_pages() && !attributes.is_suspect()) {
     cache->add_content(session_.import_attributes(attributes).version,
                        assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
   }

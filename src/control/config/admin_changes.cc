@@ -109,6 +109,8 @@ class AdminPlanner {
   Status revive_set(const pb::ConfigRequest& request, std::uint64_t incarnation_id) {
     SHOAL_TRY(plan_set_revival(monitor_, request.revive_set(), request.dry_run(), change_));
     plan_recovery(configuration_, incarnation_id, /*checks_all_files=*/false, change_);
+    if (!request.revive_set().lost_server_names().empty())
+      change_.mutable_volume()->mutable_recovery()->set_has_silent_members(true);
     return {};
   }
 

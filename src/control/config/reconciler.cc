@@ -181,8 +181,11 @@ class Reconciler {
     }
     if (needs_recovery || was_interrupted) {
       // The reason for an interrupted recovery is unknown.
+      const bool has_silent_members =
+          was_interrupted || !volume.has_recovery() || volume.recovery().has_silent_members();
       plan_recovery(backup_, transport_.get_loop().generate_random() | 1U, was_interrupted, change);
       volume.mutable_recovery()->set_previous_version(repaired_version);
+      volume.mutable_recovery()->set_has_silent_members(has_silent_members);
     } else {
       volume.clear_recovery();
       volume.mutable_incarnation()->set_is_fenced(false);

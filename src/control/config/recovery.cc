@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
+// Allows for a clock that runs 10% slower than this one.
+constexpr Duration kWitnessLeaseWait = kWitnessLeaseTerm * 9 / 8;
 constexpr std::size_t kMaxConcurrentRequestCount = 64;
 
 }  // namespace
@@ -77,7 +79,8 @@ Task<Status> RecoveryRunner::run_attempt() {
     SHOAL_CO_TRY(co_await send_incarnation(order));
     order.set_skips_revived_set(false);
     SHOAL_CO_ASSIGN(const Duration cache_lifetime, co_await send_incarnation(order));
-    const MonotonicTime cache_expiry = loop.now() + cache_lifetime;
+    const MonotonicTime lease_expiry =
+        loop.now() + cache_lifetime + (volume.recovery().has_silent_members() ? kWitnessLeaseWait : 0s);
     last_failure_.clear();
     RepairRequest request{transport_, layout, incarnation_.version(), volume.recovery(),
                           [this](const std::string& progress) { step_ = "step 2 of 4, " + progress; }};
@@ -91,8 +94,8 @@ Task<Status> RecoveryRunner::run_attempt() {
     request.recovery.set_phase(pb::Recovery::REPAIRING_NAMES);
     request.report_progress = [this](const std::string& progress) { step_ = "step 3 of 4, " + progress; };
     SHOAL_CO_TRY(co_await repair_volume_(request));
-    step_ = "step 3 of 4, waiting for the clients' leases to expire";
-    co_await sleep_for(loop, std::max(cache_expiry - loop.now(), Duration::zero()));
+    step_ = "step 3 of 4, waiting for the leases of clients and former members to expire";
+    co_await sleep_for(loop, std::max(lease_expiry - loop.now(), Duration::zero()));
     SHOAL_CO_TRY(co_await finish_phase(pb::Recovery::REPAIRING_NAMES));
   }
   step_ = "step 4 of 4, resuming the sets";

@@ -33,6 +33,7 @@ pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const
   pb::ServerUpdate update;
   if (!can_publish()) return update;
   update.set_volume_id(configuration_.get_volume().id());
+  update.set_incarnation_id(configuration_.get_volume().incarnation().id());
   *update.mutable_assignment() = make_server_assignment(monitor_, heartbeat);
   if (usage_) *update.mutable_usage() = *usage_;
   if (heartbeat.layout_version() < configuration_.get_layout().get_version()) {

@@ -15,6 +15,15 @@ Status read_state(const pb::SetRequest& /*request*/, const ReadContext& context)
   return {};
 }
 
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await serve_read(leader, call));
+  const MonotonicTime now = leader.context.loop.now();
+  if (const MonotonicTime round_time = leader.context.log.get_unanimous_round_time();
+      round_time > now - kWitnessLeaseTerm)
+    call.reply.response.mutable_description()->set_unanimous_round_age_ms((now - round_time) / 1ms + 1);
+  co_return {};
+}
+
 }  // namespace
 
 constinit const Operation kDescribeSetOperation{
@@ -22,7 +31,7 @@ constinit const Operation kDescribeSetOperation{
     .roles = kAdministratorRoles,
     .slot_scope = SlotScope::kSet,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_request,
 };
 
 }  // namespace shoal

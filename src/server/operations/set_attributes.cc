@@ -35,7 +35,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
                                                changes.has_gid() || changes.has_access_acl() ||
                                                changes.has_default_acl(),
                         .may_change_directory = true};
-  if (changes.has_size() || changes.has_mark_suspect()) reads.add_block_map(changes.inode_id());
+  if (changes.has_size() || changes.has_mark_suspect() || changes.accepts_content())
+    reads.add_block_map(changes.inode_id());
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {

@@ -24,9 +24,9 @@ constexpr std::size_t kMaxUnloggedFailureCount = 6;
 
 }  // namespace
 
-ConfigLink::ConfigLink(Transport& transport, const VolumeLayout& layout,
-                       std::vector<Address> configured_addresses, std::vector<Address> learned_addresses,
-                       Duration interval, ConfigLinkCallbacks callbacks)
+ConfigLink::ConfigLink(Transport& transport, VolumeLayout& layout, std::vector<Address> configured_addresses,
+                       std::vector<Address> learned_addresses, Duration interval,
+                       ConfigLinkCallbacks callbacks)
     : transport_(transport),
       loop_(transport.get_loop()),
       layout_(layout),
@@ -65,10 +65,17 @@ Task<> ConfigLink::send_heartbeats() {
   }
 }
 
+void ConfigLink::handle_reply(const pb::ServerUpdate& update, MonotonicTime send_time) {
+  if (update.has_incarnation_id() && !layout_.is_other_volume(update.volume_id()))
+    layout_.record_confirmation(update.incarnation_id(), send_time);
+  callbacks_.on_update(update);
+}
+
 Task<Status> ConfigLink::send_heartbeat() {
   if (leader_address_.empty()) SHOAL_CO_TRY(co_await discover_leader());
   pb::ConfigRequest request;
   *request.mutable_heartbeat() = callbacks_.make_heartbeat();
+  const MonotonicTime send_time = loop_.now();
   const Result<Message> reply = co_await transport_.call(leader_address_, Channel::kHeartbeat,
                                                          Service::kConfig, encode_message(request), kTimeout);
   const Result<pb::ConfigResponse> response =
@@ -76,7 +83,7 @@ Task<Status> ConfigLink::send_heartbeat() {
   const Status status = response ? to_status(response->outcome()) : to_status(response);
   if (status) {
     last_reply_time_ = loop_.now();
-    callbacks_.on_update(response->update());
+    handle_reply(response->update(), send_time);
     log_status_change(status);
     handle_membership(response->config_membership());
   } else {
@@ -96,10 +103,11 @@ Task<> ConfigLink::relay_heartbeats() {
     for (const pb::MemberStatus& peer : heartbeat.replica().members()) {
       if (peer.member().id() != heartbeat.server().member_id()) relays.push_back(peer.member().address());
     }
+    const MonotonicTime send_time = loop_.now();
     const auto response = co_await call_node(transport_, relays[relay_index % relays.size()], request,
                                              kTimeout, Channel::kHeartbeat);
     if (response) {
-      callbacks_.on_update(response->update());
+      handle_reply(response->update(), send_time);
     } else {
       ++relay_index;
     }

@@ -25,7 +25,7 @@ class ConfigLink {
  public:
   // Starts sending. Requires at least one configured address. The servers of `layout` are asked for the store
   // if it is at no configured or learned address.
-  ConfigLink(Transport& transport, const VolumeLayout& layout, std::vector<Address> configured_addresses,
+  ConfigLink(Transport& transport, VolumeLayout& layout, std::vector<Address> configured_addresses,
              std::vector<Address> learned_addresses, Duration interval, ConfigLinkCallbacks callbacks);
 
   // Sends the next heartbeat early.
@@ -37,6 +37,7 @@ class ConfigLink {
 
  private:
   Task<> send_heartbeats();
+  void handle_reply(const pb::ServerUpdate& update, MonotonicTime send_time);
   Task<Status> send_heartbeat();
   Task<> relay_heartbeats();
   Task<Status> discover_leader();
@@ -47,7 +48,7 @@ class ConfigLink {
 
   Transport& transport_;
   EventLoop& loop_;
-  const VolumeLayout& layout_;
+  VolumeLayout& layout_;
   std::vector<Address> configured_addresses_;
   std::vector<Address> learned_addresses_;
   std::vector<Address> logged_addresses_;

@@ -1,5 +1,7 @@
 #include "server/service/recovery_fence.h"
 
+#include "server/service/set_leader.h"
+
 namespace shoal {
 namespace {
 
@@ -16,12 +18,13 @@ Status check_recovery_version(const SetState& state, const pb::SetRequest& reque
                     request.recovery_version(), state.get_set_id());
 }
 
-Error make_fence_error() { return {ErrorCode::kUnavailable, "the volume is being recovered"}; }
+Error make_fence_error() { return {ErrorCode::kUnavailable, "a recovery of the volume may be running"}; }
 
 }  // namespace
 
-Status RecoveryFence::start_request(const LeaderContext& context, const Peer& peer, pb::SetRequest& request) {
+Status RecoveryFence::start_request(const SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
   if (request.has_ping()) return {};
+  const LeaderContext& context = leader.context;
   if (request.recovery_version() != 0) {
     if (peer.role != Role::kServer)
       return Error{ErrorCode::kAccessDenied, "only a server may set recovery_version"};
@@ -34,15 +37,15 @@ Status RecoveryFence::start_request(const LeaderContext& context, const Peer& pe
   const std::uint64_t incarnation_id = context.state.get_incarnation().id();
   if (request.has_incarnation_id() && request.incarnation_id() != incarnation_id)
     return make_recovery_eviction();
-  if (context.is_fenced()) return make_fence_error();
+  if (context.is_fenced() || !leader.witness_lease.is_valid()) return make_fence_error();
   request.clear_incarnation_id();
   incarnation_id_ = incarnation_id;
   return {};
 }
 
-void RecoveryFence::finish_request(const LeaderContext& context, SetReply& reply) const {
+void RecoveryFence::finish_request(const SetLeader& leader, SetReply& reply) const {
   if (!incarnation_id_) return;
-  if (*incarnation_id_ == context.state.get_incarnation().id()) {
+  if (*incarnation_id_ == leader.context.state.get_incarnation().id() && leader.witness_lease.is_valid()) {
     reply.response.set_incarnation_id(*incarnation_id_);
   } else {
     reply = make_reply(make_fence_error());

@@ -5,14 +5,16 @@
 
 namespace shoal {
 
+class SetLeader;
+
 // Checks one request, when it arrives and again before its reply.
 class RecoveryFence {
  public:
   // Fails with kUnavailable while the request must wait, and with kEvicted if its session predates the last
   // recovery. Removes request.incarnation_id.
-  Status start_request(const LeaderContext& context, const Peer& peer, pb::SetRequest& request);
-  // Adds the incarnation to `reply`, or replaces it if a recovery has begun meanwhile.
-  void finish_request(const LeaderContext& context, SetReply& reply) const;
+  Status start_request(const SetLeader& leader, const Peer& peer, pb::SetRequest& request);
+  // Adds the incarnation to `reply`, or replaces it if a recovery may have begun meanwhile.
+  void finish_request(const SetLeader& leader, SetReply& reply) const;
 
  private:
   std::optional<std::uint64_t> incarnation_id_;  // That in which a client's request was admitted.

@@ -28,6 +28,7 @@
 #include "server/service/client_manager.h"
 #include "server/service/leader_context.h"
 #include "server/service/usage_reporter.h"
+#include "server/service/witness_lease.h"
 
 namespace shoal {
 
@@ -52,6 +53,7 @@ class SetLeader {
   void record_handle_renewal(const LeaderCall& call);
 
   LeaderContext context;
+  WitnessLease witness_lease{context};
   RequestGate gate;
   FileUseLog file_uses;
   LeaseManager leases;

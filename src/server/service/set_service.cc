@@ -209,7 +209,7 @@ class ReplicaSetService final : public SetService {
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     RecoveryFence fence;
     if (status && leader_ && is_for_this_set(*request) && !request->has_read_blobs()) {
-      status = fence.start_request(leader_->context, peer, *request);
+      status = fence.start_request(*leader_, peer, *request);
       if (status) status = leader_->clients.start_request(peer, *request, message.payloads);
     }
     if (status) status = check_recipient(*request);
@@ -249,7 +249,7 @@ class ReplicaSetService final : public SetService {
     LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
     co_await leader_->handle_request(call);
     leader_->clients.finish_request(peer, *request, reply);
-    fence.finish_request(leader_->context, reply);
+    fence.finish_request(*leader_, reply);
     send_reply(context, reply);
     request_latencies_[operation].add_sample(transport_.get_loop().now() - start_time);
   }

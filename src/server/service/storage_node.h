@@ -58,7 +58,7 @@ class StorageNode {
   Task<> start_heartbeats();
 
   Transport& transport_;
-  const VolumeLayout& layout_;
+  VolumeLayout& layout_;
   const StorageServerOptions& options_;
   StorageNodeCallbacks callbacks_;
   std::unique_ptr<StorageEngine> engine_;

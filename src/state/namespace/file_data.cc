@@ -254,6 +254,7 @@ Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
     SHOAL_TRY(remove_blocks(state, attributes, kept_size, kMaxFileSize));
   }
   attributes.set_size(size);
+  inode.clear_has_placeholder_byte();
   if (size == 0) attributes.clear_is_suspect();
   update_modification_time(state, attributes, state.get_clock());
   return {};

@@ -113,15 +113,33 @@ Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64
   return {};
 }
 
-Status mark_suspect(SetState& state, pb::Attributes& attributes, const pb::MarkSuspect& request) {
+Status mark_suspect(SetState& state, pb::Inode& inode, const pb::MarkSuspect& request) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_is_suspect(true);
-  if (!attributes.has_stripes() && request.chunk_count() == 0) return {};
+  // The kernel reads no empty file, and copying programs read no holes.
+  if (attributes.size() == 0) {
+    attributes.set_size(1);
+    inode.set_has_placeholder_byte(true);
+  }
   SHOAL_TRY(create_block_map(state, attributes));
+  SHOAL_TRY(add_blocks(state, attributes, 0, 1));
+  if (!attributes.has_stripes() && request.chunk_count() == 0) return {};
   add_reservation(attributes, {1, request.chunk_count()});
   // The clock has risen with each change of the epoch, so it exceeds every epoch of a lost history.
   pb::StripeState& stripes = *attributes.mutable_stripes();
   stripes.set_data_epoch(std::max(stripes.data_epoch(), state.get_clock()));
   return truncate_stripes(state, attributes, attributes.size());
+}
+
+Status accept_content(SetState& state, pb::Inode& inode) {
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const bool is_empty =
+      inode.has_placeholder_byte() && attributes.size() == 1 && inode.first_chunk().extents().empty();
+  attributes.clear_is_suspect();
+  inode.clear_has_placeholder_byte();
+  if (!is_empty) return {};
+  attributes.set_size(0);
+  return remove_blocks(state, attributes, 0, kMaxFileSize);
 }
 
 Status close_write(SetState& state, pb::Attributes& attributes) {

@@ -44,6 +44,7 @@ constexpr int kMaxPendingTruncationCount = 4096;
 Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& request);
 
 // Sets is_suspect. The chunks of a lost history then accept writes, and lose their bytes beyond the size.
-Status mark_suspect(SetState& state, pb::Attributes& attributes, const pb::MarkSuspect& request);
+Status mark_suspect(SetState& state, pb::Inode& inode, const pb::MarkSuspect& request);
+Status accept_content(SetState& state, pb::Inode& inode);
 
 }  // namespace shoal

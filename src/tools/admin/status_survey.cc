@@ -73,6 +73,14 @@ Task<Result<pb::ClusterStatus>> survey_servers(Transport& transport, std::vector
     set.set_slot_count(slots_by_owner[set_id].count_values());
     if (set.slot_count() > 0 && set.health() == pb::SetStatus::UNAVAILABLE) status.set_is_serving(false);
   }
+  const auto is_witness = [](const pb::SetStatus& set) {
+    return set.slot_count() > 0 && set.health() == pb::SetStatus::HEALTHY;
+  };
+  if (std::ranges::none_of(status.sets(), is_witness)) {
+    status.add_warnings(fmt::format(
+        "no set has all its members, so each serves for at most {} s without the configuration store",
+        kWitnessLeaseTerm / 1s));
+  }
   co_return status;
 }
 

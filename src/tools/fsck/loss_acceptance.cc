@@ -14,6 +14,8 @@
 namespace shoal::fsck {
 namespace {
 
+constexpr std::size_t kMaxConcurrentEntryCount = 64;
+
 class LossAcceptor {
  public:
   LossAcceptor(Transport& transport, const RouterOptions& options, AcceptanceLogger log_acceptance)
@@ -84,11 +86,15 @@ class LossAcceptor {
       if (!S_ISDIR(entry.file_type)) inode_ids.push_back(entry.inode_id);
     }
     SHOAL_CO_ASSIGN(const auto files, co_await fetch_attributes(session_.router, std::move(inode_ids)));
+    std::vector<Task<Status>> acceptances;
     for (const DirectoryEntry& entry : entries) {
       const auto file = files.find(entry.inode_id);
       if (file == files.end() || file->second.is_suspect())
-        SHOAL_CO_TRY(co_await accept_entry(directory, entry));
+        acceptances.push_back(accept_entry(directory, entry));
     }
+    const std::vector<Status> statuses =
+        co_await await_all(session_.get_loop(), std::move(acceptances), kMaxConcurrentEntryCount);
+    for (const Status& status : statuses) SHOAL_CO_TRY(status);
     co_return {};
   }
 

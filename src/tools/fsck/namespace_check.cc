@@ -58,6 +58,11 @@ bool has_common_handoff(const SetDescriptions& before, const SetDescriptions& af
   });
 }
 
+bool has_no_pending_change(const SetDescriptions& before, const SetDescriptions& after) {
+  return has_stable_owners(before, after) &&
+         std::ranges::all_of(before, [](const auto& set) { return set.second.intent_count() == 0; });
+}
+
 Task<Result<Scan>> scan_objects(Router& router, const FsckOptions& options, Selector is_selected) {
   SHOAL_CO_ASSIGN(const SetDescriptions before, co_await describe_sets(router));
   ReferenceCounter counter(std::move(is_selected));
@@ -70,11 +75,13 @@ Task<Result<Scan>> scan_objects(Router& router, const FsckOptions& options, Sele
   };
   SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, count_references));
   SHOAL_CO_ASSIGN(const SetDescriptions after, co_await describe_sets(router));
-  co_return Scan{.findings = counter.get_findings(),
-                 .oldest_intent_time = counter.get_oldest_intent_time(),
-                 .is_snapshot = !counter.get_oldest_intent_time() && is_unchanged(before, after),
-                 .spans_handoff = has_common_handoff(before, after),
-                 .has_all_slots = has_stable_owners(before, after)};
+  co_return Scan{
+      .findings = counter.get_findings(),
+      .oldest_intent_time = counter.get_oldest_intent_time(),
+      .is_snapshot = !counter.get_oldest_intent_time() &&
+                     (options.is_fenced ? has_no_pending_change(before, after) : is_unchanged(before, after)),
+      .spans_handoff = has_common_handoff(before, after),
+      .has_all_slots = has_stable_owners(before, after)};
 }
 
 // Decides, scan by scan, which findings are faults.
@@ -193,7 +200,7 @@ Task<Status> check_namespace(Router& router, FsckOptions options, FsckReport& re
       return begin <= index && index < end && buckets.is_suspect(index);
     };
     SHOAL_CO_TRY(co_await check_objects(router, options, is_selected, report));
-    if (!options.lists_faults) report.faults.clear();
+    if (options.is_fenced) report.faults.clear();
     if (!options.consume_fault || report.faults.size() <= FsckReport::kMaxListedFaultCount) continue;
     SHOAL_CO_TRY(co_await add_fault_paths(router, options.page_size, report));
     for (const Fault& fault : std::exchange(report.faults, {})) options.consume_fault(fault);

@@ -30,8 +30,9 @@ struct FsckOptions {
   // If set, it takes the listed faults, with their paths, whenever the report has more than
   // kMaxListedFaultCount. The report keeps only later ones.
   std::function<void(const Fault&)> consume_fault{};
-  // False for a repair, which needs neither suspect files nor the faults' messages and paths.
-  bool lists_faults = true;
+  // True in a recovery, when only intents can change names. It needs neither suspect files nor a list of
+  // faults.
+  bool is_fenced = false;
   // For a repair: the Widening records and the wide entries of these directories are ignored.
   std::set<std::uint64_t> widening_directory_ids{};
   // Called with the number of records in each page of a scan.

@@ -81,7 +81,7 @@ Task<Result<std::uint64_t>> mark_files(const RepairRequest& request, const Route
 Task<Result<std::uint64_t>> repair_volume(RepairRequest request) {
   FsckOptions options;
   options.max_tracked_object_count = kMaxTrackedObjectCount;
-  options.lists_faults = false;
+  options.is_fenced = true;
   RouterOptions router_options = make_router_options(request.recorded_layout, options.settle_timeout);
   router_options.recovery_version = request.recovery_version;
   if (request.recovery.phase() == pb::Recovery::MARKING_FILES)

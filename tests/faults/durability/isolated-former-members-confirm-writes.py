@@ -1,10 +1,10 @@
 """Two members that were declared lost return with their disks after a revival, while the store and the revived set
 are down. A client from before the revival writes. With --control, the store keeps running.
 """
-# Properties: seconds=50
+# Properties: seconds=100
 import time
 
-from harness import IS_CONTROL, Cluster, publish_files, require_within, run_test
+from harness import IS_CONTROL, Cluster, publish_files, require, require_within, run_test
 
 
 def check_promise():
@@ -19,6 +19,7 @@ def check_promise():
     time.sleep(30)
     require_within(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 60, "the revival")
     require_within(lambda: cluster.get_set(1)["health"] == "healthy", 60, "the rebuild")
+    require(cluster.wait_until_healthy(), "the recovery did not end")
 
     stopped_names = [*cluster.list_members(1), *([] if IS_CONTROL else ["c1", "c2", "c3"])]
     cluster.stop_nodes(*stopped_names)

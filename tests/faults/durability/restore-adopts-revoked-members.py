@@ -36,6 +36,7 @@ def check_promise():
     )
     time.sleep(3)
     require(wait_until(lambda: cluster.get_set(2)["health"] == "healthy", 30), "the revived set is not healthy")
+    require(cluster.wait_until_healthy(), "the recovery did not end")
     paths = [directory + "/file" for directory in directories]
     publish_files(cluster.connect_client(), paths)
     members = [cluster[name] for name in cluster.get_set(2)["servers"]]

@@ -4,7 +4,7 @@ has no leader. All servers reach the store. With --control, the store is not res
 import errno
 import time
 
-# Properties: seconds=70
+# Properties: seconds=110
 from harness import (
     IS_CONTROL,
     Cluster,
@@ -39,6 +39,7 @@ def check_promise():
     ]
     require(wait_until(lambda: cluster.run_admin(*command, is_quiet=True).returncode == 0, 20, 1), "no revival")
     require(wait_until(lambda: cluster.get_set(1)["health"] == "healthy", 30), "the revived set is not healthy")
+    require(cluster.wait_until_healthy(), "the recovery did not end")
     publish_files(cluster.connect_client(), ["/after-revival"])
     members = [cluster[name] for name in cluster.get_set(1)["servers"]]
     if not IS_CONTROL:

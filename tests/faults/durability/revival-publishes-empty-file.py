@@ -1,5 +1,5 @@
 """The survivor has the creation of a temporary file, and misses its write and its rename to an intact set.
-The published name must give EIO, not an empty file, until it is rewritten. With --control, the survivor misses nothing.
+The published name must give EIO, not an empty file, until it is accepted. With --control, the survivor misses nothing.
 """
 # Properties: seconds=15
 import errno
@@ -37,9 +37,9 @@ def check_promise():
     results = [cluster.connect_client().read_file(path), read_on_mount(mount_point + path)]
     if results != [b"content" if IS_CONTROL else -errno.EIO] * 2:
         return f"the library and the mount read {results=}"
-    with open(mount_point + path, "wb") as file:
-        file.write(b"again")
-    return read_on_mount(mount_point + path) != b"again" and "the rewritten file is unreadable"
+    cluster.run_checked("fsck", "--accept", path)
+    if (result := read_on_mount(mount_point + path)) != (b"content" if IS_CONTROL else b""):
+        return f"the accepted file differs from the survivor's: {result=}"
 
 
 run_test(check_promise)

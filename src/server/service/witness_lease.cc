@@ -1,0 +1,53 @@
+#include "server/service/witness_lease.h"
+#include "server/service/clock_error.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kRenewalAge = 5s;
+constexpr Duration kRoundPeriod = 250ms;
+constexpr std::size_t kWitnessCountPerRound = 4;
+
+}  // namespace
+
+WitnessLease::WitnessLease(LeaderContext& context) : context_(context) { tasks_.spawn(renew_periodically()); }
+
+bool WitnessLease::has_confirmation(Duration max_age) const {
+  const MonotonicTime min_time = context_.loop.now() - max_age;
+  return context_.layout.get_confirmation_time(context_.state.get_incarnation().id()) > min_time ||
+         context_.log.get_unanimous_round_time() > min_time;
+}
+
+Task<> WitnessLease::renew_periodically() {
+  // Each set starts with its successors, which spreads the requests.
+  for (std::size_t index = context_.state.get_set_id();; co_await sleep_for(context_.loop, kRoundPeriod)) {
+    if (has_confirmation(kRenewalAge)) continue;
+    if (last_witness_id_ != kNoSet) {
+      tasks_.spawn(ask_witness(std::exchange(last_witness_id_, kNoSet)));
+      continue;
+    }
+    const std::vector<SetId> set_ids = context_.layout.list_current_sets();
+    for (std::size_t count = 0; count < std::min(set_ids.size(), kWitnessCountPerRound); ++count)
+      tasks_.spawn(ask_witness(set_ids[index++ % set_ids.size()]));
+  }
+}
+
+Task<> WitnessLease::ask_witness(SetId set_id) {
+  if (set_id == context_.state.get_set_id() || !pending_set_ids_.insert(set_id).second) co_return;
+  pb::SetRequest request;
+  request.mutable_describe_set();
+  const SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
+  pending_set_ids_.erase(set_id);
+  const pb::SetDescription& witness = reply.response.description();
+  // A set without slots may have been removed, and no recovery would then fence it.
+  if (!witness.has_unanimous_round_age_ms() ||
+      std::ranges::count(witness.identity().assignments(), set_id, &pb::SlotAssignment::set_id) == 0) {
+    co_return;
+  }
+  const Duration age = add_clock_error(witness.unanimous_round_age_ms() * 1ms);
+  if (witness.identity().incarnation().id() != context_.state.get_incarnation().id()) co_return;
+  context_.layout.record_confirmation(witness.identity().incarnation().id(), reply.send_time - age);
+  if (age < kRenewalAge) last_witness_id_ = set_id;
+}
+
+}  // namespace shoal
