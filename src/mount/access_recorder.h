@@ -1,7 +1,9 @@
 // Reports a mount's reads to the client, which advances expired access times (journal/access-time.md).
 //
 // The kernel sends no request for a read from its page cache, a load from a mapping or the execution of a
-// cached program. So a file counts as read for as long as it is open for reading.
+// cached program. So a handle that is open for reading counts as a reader once the kernel may have pages of
+// its file, and every hour. Any other open must not count: rsync and tar open the files whose times they
+// preserve.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -27,10 +29,13 @@ class AccessRecorder {
 
   // `flags` are those of open(2).
   void record_read(NodeId node_id, int flags);
-  void record_listing(NodeId node_id, int flags);
+  void record_listing(std::uint64_t directory_handle_id);
   void record_symlink_read(NodeId node_id);
-  void add_handle(std::uint64_t handle_id, NodeId node_id, int flags);
-  void remove_handle(std::uint64_t handle_id) { open_nodes_.erase(handle_id); }
+  // `may_read_from_cache` is false if the handle's first read sends a READ.
+  void add_handle(std::uint64_t handle_id, NodeId node_id, int flags, bool may_read_from_cache);
+  void remove_handle(std::uint64_t handle_id);
+  void add_directory_handle(std::uint64_t handle_id, NodeId node_id, int flags);
+  void remove_directory_handle(std::uint64_t handle_id) { open_directories_.erase(handle_id); }
   void forget_node(NodeId node_id) { cached_symlinks_.erase(node_id); }
 
  private:
@@ -45,7 +50,9 @@ class AccessRecorder {
   NodeTable& nodes_;
   AccessTimeOptions options_;
   MountTableMonitor mount_table_;
-  absl::flat_hash_map<std::uint64_t, NodeId> open_nodes_;  // By handle id.
+  absl::flat_hash_map<std::uint64_t, NodeId> open_nodes_;        // By handle id.
+  absl::flat_hash_map<std::uint64_t, NodeId> open_directories_;  // By handle id.
+  absl::flat_hash_map<NodeId, std::size_t> reader_counts_;       // Of the handles in open_nodes_.
   absl::flat_hash_set<NodeId> cached_symlinks_;
   TaskScope tasks_;
 };

@@ -76,6 +76,16 @@ TEST_F(AccessTimeTest, AMappingAndAnExecutionOfCachedPagesCount) {
   }
 }
 
+TEST_F(AccessTimeTest, PagesThatAnotherHandleHasFilledCount) {
+  create_old_file("file");
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  const Mapping mapping(file, 7, PROT_READ, MAP_PRIVATE);
+  const FileDescriptor backup = open_file(first_ / "file", O_RDONLY | O_NOATIME);
+  EXPECT_EQ(Mapping(backup, 7, PROT_READ, MAP_PRIVATE).load_bytes(0, 7), "content");
+  EXPECT_EQ(mapping.load_bytes(0, 7), "content");
+  EXPECT_TRUE(wait_for_access("file"));
+}
+
 TEST_F(AccessTimeTest, AListingAndAFollowedLinkCount) {
   create_directory(first_ / "directory");
   create_symlink("directory", first_ / "link");

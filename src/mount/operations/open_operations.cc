@@ -65,7 +65,8 @@ Task<Status> FileSystem::reply_open(Request& request, NodeId node_id, Attributes
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, node_id, std::move(permissions), flags));
   if (request.send_reply(fuse_reply_open, &info)) {
-    accesses_.add_handle(info.fh, node_id, flags);
+    // A cached read of an empty file sends no READ.
+    accesses_.add_handle(info.fh, node_id, flags, /*may_read_from_cache=*/info.keep_cache || !info.direct_io);
   } else {
     files_.remove_handle(info.fh);
   }
