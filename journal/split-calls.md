@@ -19,6 +19,7 @@ a preempted caller for an asynchronous one, so the mount waits until the thread 
 
 **A wrong guess.** Each MiB of a stream now needs one chunk write instead of two, so it was expected to be faster. But the mount uses two more threads for it: one reads the caller's memory,
 and one raises the kernel's size. At a load average of 100, writes of 1 MiB from an unaligned buffer ran at 70, 75 and 73 MiB/s, against 96, 101 and 104 before. 4 KiB overwrites did not change.
+With the [rewritten size tracking](kernel-size.md) they ran at 79, 82 and 80 MiB/s, against 111, 98 and 120 for 69df01d7. No idle machine was measured.
 
 ## Appends
 
