@@ -22,7 +22,7 @@ The rule is now that `/proc` chooses between two right answers, or between a rig
 | `look_up_name`, of a lost inode | A removal proceeds | `EIO` | Right |
 | `find_creating_call` | MKNOD, with `O_EXCL` from the call | CREATE, or `ESTALE` and a new lookup | Right |
 | `LinkCountGuard` | Only `link` refreshes the count | Every lookup does | Right |
-| `has_visible_mounts` | A scan decides on `EINTR` | `EINTR` | Right for the caller. The scan misses a namespace without a process |
+| `has_visible_mounts` | A scan decides on `EINTR` | `EINTR` | Right for the caller. The scan misses a namespace that it may not enter |
 | `has_fatal_signal`, `has_capabilities_over` | An early reply; the kernel's check stands | The call waits; the mount checks again | Right |
 
 These still break the rule:
@@ -59,6 +59,18 @@ A lease on each set's share of the times would remove the requests for a quiet d
 Only the instruction shows the ABI, and reading it can wait for a page of the mount, so it needs another thread. `find_native_call` skips that for the frequent calls,
 whose 32-bit counterparts resolve no path or are permission checks too. A publish makes only such calls.
 `/proc/ID/stack` names the ABI, but needs `CAP_SYS_ADMIN`. The width of the arguments proves nothing, because the kernel ignores their upper halves.
+
+The first list omitted other common calls. The mount's CPU time in µs for one relative call by root, in one run of 400 calls each at a load average near 65:
+
+| Call | 69df01d7 | First list | Now |
+|---|---|---|---|
+| `fstat` of a directory | 19 | 38 | 19 |
+| `fchdir` | 23 | 37 | 22 |
+| `readlink` | 22 | 43 | 22 |
+| `lgetxattr` | 33 | 53 | 38 |
+
+`rmdir` and `llistxattr` still need the thread, because their counterparts are `oldlstat` and `stat64`. So do rarer calls, such as `chown` and `link`.
+The numbers of kernel requests are those of 69df01d7.
 
 ## Unmapped groups
 

@@ -1,24 +1,37 @@
 # Verdicts on the known issues of names, directories and permissions
 
-A model wrote these. No second reader has yet tried to refute "no fix is possible". The fixes are in [caller-inspection.md](caller-inspection.md) and [reply-proofs.md](reply-proofs.md).
+A model wrote these. A second model [tried to refute](#attempts-to-refute) each "no fix is possible". The fixes are in [caller-inspection.md](caller-inspection.md) and [reply-proofs.md](reply-proofs.md).
 
 | Row | Test | Verdict | Evidence |
 |---|---|---|---|
-| Old times of a wide directory | `untraceable-caller-sees-old-directory-mtime` | Fixed | It passes without a marker, also on overlayfs. `io_uring` has no test |
+| Old times of a wide directory | `untraceable-caller-sees-old-directory-mtime` | Fixed | It passes without a marker, also on overlayfs. So does `io-uring-sees-old-directory-mtime` |
 | An unmapped group in `access` | `untraceable-access-ignores-unmapped-group` | Fixed | It passes without a marker |
 | An unmapped group in `.` and `..` | `dot-ignores-unmapped-group` | Fixed | Likewise |
 | `int $0x80` | `32-bit-open-ignores-remote-chmod.int80` | A clear error | Likewise |
 | A stalled rename | `stalled-hidden-rename-keeps-old-parent` | Fixed | Likewise |
 | `mkdir` of a moved directory | `mkdir-through-temporary-node-gives-estale` | Fixed | Likewise. Lock contention can still give `ESTALE` |
 | `inotify` in a moved directory | `creation-misses-inotify` | Fixed in part | Likewise. Open for a repeated call, and for a name that equals its directory's: both still get a temporary node |
-| A directory's lock | `directory-lock-has-two-holders` | No fix is possible | `fuse_dir_operations` has no `flock` or `lock`, so the `flock` system call and `vfs_lock_file` grant the lock without a request. One and two lockers send the same OPENDIRs as two listings |
-| `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify`. No fix is possible for the rest | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
-| `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
+| A directory's lock | `directory-lock-has-two-holders` | Open | `fuse_dir_operations` has no `flock` or `lock`, so the `flock` system call and `vfs_lock_file` grant the lock without a request. One and two lockers send the same OPENDIRs as two listings |
+| `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify` and FIFOs. Open for leases | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
+| `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too. Otherwise open | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
 | `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
 | `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
-| A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | Open | `EINTR` for every moved directory that is in use would end it, but would fail ordinary polling of an old name |
+| A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | A clear error, in part | It passes without a marker. The scan enters the namespaces that a bind mount or descriptor holds, and the lookup gives `EINTR`. Open for a mount process that may not enter them, a namespace of one thread, and a detached tree |
 | The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | Open, as a clear error | The calls give `ESTALE`. Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
 | A locked old parent | `locked-parent-delays-move`, `.hidden-caller` | No fix is possible for `..`; a clear error otherwise | `__d_unalias` gives `ESTALE` unless it gets the old parent's lock, and `..` follows the dentry. A temporary node for an unknown call could become a working directory |
 | A new owner's `fchmod` | `descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` before any request. A `chown` could wait until each mount with an open handle has refreshed the owner |
-| The same without a path | `.unmounted` | Open, as a clear error | No proof exists for a caller without an id. The error no longer ends after 2 s |
+| The same without a path | `.unmounted` | Open, as a clear error | No proof exists for a caller without an id. The error ends after 2 s only for a user who has lost no right |
 | `link` gives `ENOENT` or stalls; `getfacl` gives `EINVAL` | `link-*`, `unmapped-acl-entry-gives-einval.getfacl` | Open | Not attempted again |
+
+## Attempts to refute
+
+The second model read `fs/fuse/dir.c` and `__d_unalias`. Its designs are on paper.
+
+| Row | Attempt | Result |
+|---|---|---|
+| A directory's lock | The kernel grants the lock alone, but not against a conflicting one. Before it answers an OPENDIR, a mount could lock the directory itself unless it holds a volume-wide token. The holder yields the token once its own attempt to lock succeeds | Refuted: a second locker would wait or get `EWOULDBLOCK`. Not built, because every listing would need a lease and a descriptor, and another host's listing would refuse a free lock |
+| Leases | An own thread's `open` for writing breaks a lease and prevents a new one. Each remote `open` for writing could wait for that on the mounts that have the file open | Refuted. Not built: it adds a round trip to every such `open` |
+| FIFOs | The mount could refuse the GETATTR of a second host's `open` | Possible, but no bug: by fifo(7), the name only identifies a pipe of the local kernel |
+| `getcwd` | A running watchdog could unhash the working directories without mounts below them, which gives `ENOENT` | Refuted for that case. Not built: every pause would fail `getcwd`, with or without a rename. Nothing can act if the watchdog is frozen too |
+| A new file shows as deleted | Give the creator's negative dentry a timeout, or create the file during its LOOKUP | Stands. The first hides a committed file from a lookup that follows another mount's. The second gives `O_EXCL` a false `EEXIST` |
+| A locked old parent | Unhash the old dentry first, or fail the request of the lock's holder | Stands. `fuse_reverse_inval_entry` needs the same lock, `__d_unalias` takes it for an unhashed alias too, and a preempted holder has no request |
