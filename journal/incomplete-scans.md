@@ -35,7 +35,10 @@ Each scenario of a new check loses data if its `SafetyRule` is disabled.
 | **A logged checksum of the moving slots, compared before the handoff** | A failure is an ordinary cancellation, with its warning and its retry. The pause gets no new step |
 
 It costs the source one commit for each 2,048 records, and one lookup for each write to a moving slot.
-The first version hashed a newly written blob as a removal, which every directed scenario missed, because none wrote during its move. A unit test found it.
+Draining one of two sets that held 60,000 files of 1,000 bytes took 2.27, 1.87 and 2.05 s with 69df01d7, and 2.26, 1.90 and 1.84 s with the checksum.
+The runs alternated on one busy host, without client load. The cost under load was not measured.
+
+The first version hashed a newly written blob as a removal, which the scenarios above missed, because none wrote during its move. A unit test found it.
 
 An inconsistent segment is kept, and does not stop its member. If the counter were wrong by a bug, all three members would stop.
 
