@@ -4,7 +4,7 @@
 
 | Row | Test | Verdict | Evidence |
 |---|---|---|---|
-| A lost overwrite is not reported | `fsck-omits-lost-overwrite` | Clear error | Exactly the 8 overwritten files of 16 give `EIO`, with their inodes on either set |
+| A lost overwrite is not reported | `fsck-omits-lost-overwrite` | Clear error | Exactly the overwritten files give `EIO`, with their inodes on either set |
 | A set loses three disks | `lost-set-blocks-volume` | Fixed | Passes, also if the set had the root directory |
 | A set misses another's revival | `isolated-set-misses-revival` | Fixed | The second name is not served before the link count is raised |
 | A revival goes uncounted | `lost-revivals-reuse-inodes`, `revival-with-high-id-counter` | Fixed, with one case open | Freeing no longer depends on a count. New ids exceed every id that a record names, and start at a random offset below 2^33. Open: a release before 0.3.0 revived a set that was then drained. No record of that remains, so no recovery starts by itself |

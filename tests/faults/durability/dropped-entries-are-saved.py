@@ -54,6 +54,8 @@ def check_saved_file(cluster, node):
         return f"dump-log lacks the file: {output}"
     if cluster.run_admin("fsck", "--repair").returncode != 0:
         return "the repair fails"
+    if not any("recovery: finished" in node.read_log() for node in cluster.list_store_members()):
+        return "the repair runs no recovery"
     if (counts := count_read_results(cluster, ["/first", "/new"])) != {"intact": 2}:
         return f"after the repair, the other files are {counts}"
     os.truncate(path, os.path.getsize(path) - 1)

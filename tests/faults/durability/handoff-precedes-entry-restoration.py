@@ -1,5 +1,5 @@
-"""A directory of set 1 widens while the survivor of set 2 is stopped. After the revival, set 1 cannot connect to set 2,
-so it cannot order the restoration of the entries. Set 2 is then drained. With --control, the survivor stops later.
+"""A directory of set 1 widens while the survivor of set 2 is stopped. After the revival, set 1 cannot connect to set 2.
+Set 2 is then drained. With --control, the survivor stops later.
 """
 # Properties: seconds=25
 import itertools

@@ -1,5 +1,5 @@
-"""Directories of set 1 widen while the survivor of set 2 is stopped. After the revival, set 1 cannot connect to set 2,
-so it cannot order the restoration of their entries. Each directory then gets another kind of request first.
+"""Directories of set 1 widen while the survivor of set 2 is stopped. After the revival, set 1 cannot connect to set 2.
+Each directory then gets another kind of request first.
 With --control, the survivor stops after the widening.
 """
 # Properties: seconds=25

@@ -1,5 +1,5 @@
-"""Until `fsck --repair`, a removal of a file from before a revival copies its record and frees nothing. On a set whose
-index exceeds its free space it may fail with ENOSPC, but the repair must succeed, and then removals and writes.
+"""A revived set's index exceeds its free space. Removals of files from before the revival may fail with ENOSPC at
+first, but `fsck --repair` must succeed, and then removals and writes.
 With --control, a repair also precedes the removals.
 """
 # Properties: seconds=110 needs=loop
