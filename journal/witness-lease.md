@@ -24,3 +24,5 @@ It now requires that they elect a leader without the store, and reads once the s
 
 A term of 25 s outlasts a restart or failover of the store. The recovery waits it out only if the revival named silent members. A confirmation is kept in memory,
 so a disk that returns later has none, and the running members were too few to elect a leader. That saves 28 s in the common case of erased disks.
+
+`revival-beside-running-members` at first passed without that wait: its partition was one-way, so the store's push revoked the members. It now fails 5 of 5 seeds without it.

@@ -1,6 +1,5 @@
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
-#include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -158,23 +157,26 @@ void run_revival_beside_running_members(Simulation& simulation) {
     return simulation.run_task(former.client.set_attributes(directory_id, {.permissions = 0700}));
   };
   expect_value(change_directory(), "a change before the partition");
+  const auto block_both_directions = [&](const Address& left, const Address& right) {
+    simulation.get_network().block_link(left, right);
+    simulation.get_network().block_link(right, left);
+  };
   const NodeList members = shuffle_members(test_bed);
   const NodeList lost_nodes{members[1], members[2]};
   for (const Node* other : cluster.list_nodes()) {
     if (std::ranges::count(lost_nodes, other) != 0) continue;
-    simulation.get_network().block_link(former.machine.get_address(), other->get_address());
+    block_both_directions(former.machine.get_address(), other->get_address());
     if (!other->is_config_server && other->get_set_id() == 2) continue;
-    for (const Node* node : lost_nodes)
-      simulation.get_network().block_link(node->get_address(), other->get_address());
+    for (const Node* node : lost_nodes) block_both_directions(node->get_address(), other->get_address());
   }
   simulation.run_for(kOutageDuration);
   expect_value(change_directory(), "a change with the other set as the witness");
 
+  // Set 2 would tell the former members, and they the client, of the new ones.
+  for (const Node* witness : cluster.list_members(2)) {
+    for (const Node* node : lost_nodes) block_both_directions(node->get_address(), witness->get_address());
+  }
   expect_value(revive_set(test_bed, lost_nodes), "reviving a set");
-  // A reply of set 2 would give the client the new members, through the layout of the former ones.
-  PacketGate layouts(simulation, [](const SetPacket& packet) {
-    return packet.is_reply(pb::SetRequest::kDescribeSet) && packet.request.recovery_version() == 0;
-  });
   test_bed.wait_for_recovery();
   expect_true(!change_directory(), "former members confirmed a change after the recovery");
 }
