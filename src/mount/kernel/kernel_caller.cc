@@ -16,6 +16,7 @@
 #include <set>
 
 #include "base/runtime/async.h"
+#include "mount/procfs/own_thread.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
 
@@ -172,7 +173,10 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
                                                          std::function<bool()> has_taken_effect,
                                                          bool ends_thread, Dependency dependency) {
   const auto thread_id = std::make_shared<std::atomic<pid_t>>();
-  const std::function<int()> publishing_function = [thread_id, function = std::move(function)] {
+  const auto thread_directory = std::make_shared<std::string>();  // The store to `thread_id` publishes it.
+  const std::function<int()> publishing_function = [thread_id, thread_directory,
+                                                    function = std::move(function)] {
+    *thread_directory = get_own_thread_directory();
     *thread_id = ::gettid();
     const int value = function();
     *thread_id = 0;
@@ -191,7 +195,8 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
   co_await changed->wait();
   while (!result) {
     co_await changed->wait_for(kPollInterval);
-    if (const pid_t id = *thread_id; id != 0 && has_taken_effect() && !is_runnable(id) && *thread_id == id)
+    if (const pid_t id = *thread_id;
+        id != 0 && has_taken_effect() && is_thread_sleeping(*thread_directory) && *thread_id == id)
       break;
   }
   co_return result;

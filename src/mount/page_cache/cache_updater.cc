@@ -163,6 +163,7 @@ Task<> CacheUpdater::fetch_size() {
 }
 
 Task<> CacheUpdater::remove_outdated_pages(PageRanges pages) {
+  co_await remover_.evict_padded_page(pages);
   is_removing_pages_ = true;
   co_await file_.kernel_file.remove_pages(std::move(pages));
   is_removing_pages_ = false;
@@ -230,12 +231,15 @@ Task<Result<Attributes>> CacheUpdater::prepare_reply(pid_t thread_id, Attributes
   }
   if (!file_.kernel_size->needs_raise()) raised.reset();
   // A new modification time would make the kernel remove every page, although the page lease keeps them
-  // current.
-  const bool keeps_leased_pages = attributes.has_writable_pages && file_.allows_writable_mapping() &&
-                                  !KernelCaller::is_own_thread(thread_id);
-  const bool may_apply_reply = is_shrinking_thread ? sizes_.try_start_shrink(thread_id)
-                                                   : file_.kernel_size->is_exact() && !keeps_leased_pages &&
-                                                         !file_.kernel_file.has_size_expired();
+  // current, and although a reader may have the padded one. The kernel needs the link count of a file with
+  // several names.
+  const bool keeps_pages = (attributes.has_writable_pages && file_.allows_writable_mapping()) ||
+                           (file_.handles.writable == 0 && file_.may_have_changed &&
+                            attributes.link_count <= 1 && file_.may_have_padded_page());
+  const bool may_apply_reply = is_shrinking_thread
+                                   ? sizes_.try_start_shrink(thread_id)
+                                   : file_.kernel_size->is_exact() && !file_.kernel_file.has_size_expired() &&
+                                         (!keeps_pages || KernelCaller::is_own_thread(thread_id));
   if (!may_apply_reply) file_.kernel.invalidate_attributes(file_.inode_id);
   co_return raised ? *raised : make_reply_attributes(attributes);
 }

@@ -18,8 +18,8 @@ enum class SizeReplyUse : std::uint8_t {
 
 class CacheUpdater {
  public:
-  CacheUpdater(FileState& file, KernelSizeUpdater& sizes, GrowthGate& growth)
-      : file_(file), sizes_(sizes), growth_(growth) {}
+  CacheUpdater(FileState& file, KernelSizeUpdater& sizes, PageRemover& remover, GrowthGate& growth)
+      : file_(file), sizes_(sizes), remover_(remover), growth_(growth) {}
 
   // The next pass applies `attributes`.
   void record_attributes(const Attributes& attributes);
@@ -69,6 +69,7 @@ class CacheUpdater {
 
   FileState& file_;
   KernelSizeUpdater& sizes_;
+  PageRemover& remover_;
   GrowthGate& growth_;
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
   std::uint64_t truncation_count_ = 0;

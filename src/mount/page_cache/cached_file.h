@@ -85,7 +85,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   KernelSizeUpdater sizes_{file_, [this] { updater_.schedule_update(); }};
   PageRemover remover_{file_};
   GrowthGate growth_{file_, sizes_, remover_};
-  CacheUpdater updater_{file_, sizes_, growth_};
+  CacheUpdater updater_{file_, sizes_, remover_, growth_};
   PageFiller filler_{file_, sizes_, growth_, updater_};
   WritePath writes_{file_, sizes_, remover_, growth_, updater_};
 };

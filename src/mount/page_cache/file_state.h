@@ -58,6 +58,7 @@ struct FileState {
   [[nodiscard]] bool is_truncating_file() const { return activities.has_activity(Activity::kTruncation); }
   // True while a change by this mount may modify `pages`, or move the end of the file out of them.
   [[nodiscard]] bool is_changing_pages(PageRange pages) const;
+  [[nodiscard]] bool may_have_padded_page() const { return kernel_file.may_have_pages(padded_page); }
   // Returns the pages of the unanswered READs.
   [[nodiscard]] PageRanges get_locked_pages() const;
 
@@ -79,6 +80,7 @@ struct FileState {
   Attributes attributes;  // The newest.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content;
   PageRange writable_pages;  // Includes every page that a mapping can have modified.
+  PageRange padded_page;     // The last page that was filled with both content and padding.
   bool has_filled = false;
   bool may_have_changed = false;  // Since the file was opened.
   bool has_appended = false;      // Neither fcntl nor RWF_APPEND shows in the flags of open.

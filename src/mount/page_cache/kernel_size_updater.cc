@@ -13,6 +13,7 @@
 
 #include "mount/kernel/inode_lock.h"
 #include "mount/kernel/thread_start.h"
+#include "mount/procfs/own_thread.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -89,9 +90,7 @@ struct KernelSizeUpdater::Shrink {
     const std::jthread thread = try_start_thread(send_getattr);
     // Shrinks that wait for a second thread could occupy all those that the process may have.
     if (!thread.joinable()) {
-      std::error_code error;
-      const std::string thread_path = std::filesystem::read_symlink("/proc/thread-self", error);
-      set_observed_path(fmt::format("/proc/{}/fd/{}", thread_path, node.get()));
+      set_observed_path(fmt::format("{}/fd/{}", get_own_thread_directory(), node.get()));
       send_getattr();
       set_observed_path({});
     }

@@ -198,6 +198,8 @@ Status PageFiller::send_content(Fill& fill, Bytes content) {
       growth_.add_clipped_pages(pages & get_kernel_pages(size));
     }
   }
+  if (const PageRange padding = get_padding(pages.lower() + content.size()); !is_empty(padding))
+    file_.padded_page = get_kernel_pages(padding.lower(), 1);
   fill.request.send_reply(fuse_reply_buf, content.data(), content.size());
   return {};
 }

@@ -8,6 +8,9 @@ namespace {
 // The probe can wait for the lock of the root or of the inode, whose holder can wait for a READ of this file.
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kProbeCheckPeriod = 50ms;
+// A mapping keeps its page for any time. These limit the delay of other clients' changes to 2% of the time.
+constexpr Duration kEvictionTimeout = 200ms;
+constexpr Duration kEvictionRetryDelay = 10s;
 
 }  // namespace
 
@@ -68,7 +71,36 @@ Task<> PageRemover::wait_for_writeback(PageRanges pages) {
   co_await wait_for_sent_writeback(pages);
 }
 
+Task<> PageRemover::evict_padded_page(PageRanges pages) {
+  const PageRange page = file_.padded_page;
+  // Before a direct write, the kernel itself removes the page.
+  if (!intersects(pages, page) || !file_.may_have_padded_page() || file_.handles.writable != 0 ||
+      file_.loop.now() < next_eviction_time_)
+    co_return;
+  Notifier finished(file_.loop);
+  const auto evict_page = [&]() -> Task<> {
+    // A page that has not been valid yet may belong to a reader that has yet to apply its reply.
+    for (bool was_valid = false; file_.kernel_file.may_have_pages(page);) {
+      const std::string content = co_await file_.kernel.retrieve_content(file_.inode_id, {page.lower(), 1});
+      if (content.empty() && was_valid) break;
+      if (content.empty()) {
+        co_await sleep_for(file_.loop, kProofPollInterval);
+        continue;
+      }
+      was_valid = true;
+      const bool is_called = co_await probe_.evict_unreferenced_pages(page);
+      if (!is_called) break;
+    }
+    finished.notify_all();
+  };
+  TaskScope eviction;
+  eviction.spawn(evict_page());
+  if (!eviction.empty()) co_await finished.wait_for(kEvictionTimeout);
+  if (!eviction.empty()) next_eviction_time_ = file_.loop.now() + kEvictionRetryDelay;
+}
+
 Task<> PageRemover::remove_pages(PageRanges pages) {
+  co_await evict_padded_page(pages);
   co_await file_.kernel_file.remove_pages(pages);
   if (file_.lease->is_writable() && !file_.kernel.waits_for_writeback()) co_await wait_for_writeback(pages);
   // Without a connection, a removal discards modified pages.

@@ -14,6 +14,10 @@ class PageRemover {
   Task<> remove_pages(PageRanges pages);
   // For a request whose caller holds the inode's lock, or has waited for the earlier writeback of `pages`.
   Task<> remove_accessed_pages(PageRanges pages);
+  // Call it before `pages` are removed for another client's change. A reader can keep a removed page, and
+  // then copy its padding up to a greater size. An eviction succeeds only if no reader has the page. A page
+  // of a mapping or pipe cannot be evicted, and stays exposed to that race (journal/kernel-size.md).
+  Task<> evict_padded_page(PageRanges pages);
   // Removes the page of `outdated_bytes` once it is unlocked. Until then, its writeback omits those bytes.
   void start_page_removal(PageRange outdated_bytes);
   // Writes back the earlier stores to mappings, for a request whose caller holds the inode's lock.
@@ -37,6 +41,7 @@ class PageRemover {
   FileState& file_;
   WritebackProbe probe_;
   std::uint64_t writeback_count_ = 0;
+  MonotonicTime next_eviction_time_;
   bool is_writeback_finished_ = false;  // Every store is saved or reported as lost, and no other can follow.
   TaskScope background_removals_;
 };

@@ -70,6 +70,13 @@ Task<bool> WritebackProbe::write_back_pages() {
   });
 }
 
+Task<bool> WritebackProbe::evict_unreferenced_pages(PageRange pages) {
+  return call_with_file([pages](const FileDescriptor& file) {
+    return ::posix_fadvise(file.get(), static_cast<off_t>(pages.lower()), static_cast<off_t>(length(pages)),
+                           POSIX_FADV_DONTNEED);
+  });
+}
+
 Task<bool> WritebackProbe::call_with_file(std::function<int(const FileDescriptor&)> function) {
   std::erase_if(thread_ids_, [](const auto& thread_id) { return thread_id.expired(); });
   const auto thread_id = std::make_shared<std::atomic<pid_t>>(-1);

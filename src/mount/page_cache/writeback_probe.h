@@ -38,6 +38,8 @@ class WritebackProbe {
   void record_writeback(PageRange pages);
   // Writes back the modified pages, without the inode's lock. Returns false on failure.
   Task<bool> write_back_pages();
+  // Removes those of `pages` to which no reader, pipe or mapping refers. Returns false if the call fails.
+  Task<bool> evict_unreferenced_pages(PageRange pages);
   // The GETATTR of such a thread must neither wait nor change the kernel's attributes.
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const;
 
