@@ -23,7 +23,7 @@ For example, after 1 s the size grows without a proof, and the new content and t
 One set remains: the sizes that the holder of the inode's lock may have read. With only its two bounds, more writes at explicit offsets would look like appends.
 
 `KernelSizeTest.TheBoundsHoldInRandomInterleavings` runs 20,000 seeds against a model of the kernel's threads, lock and attribute version.
-The model has no pages, FALLOCATE, failed WRITE or watchdog.
+The model has no pages, FALLOCATE, failed WRITE or watchdog. It rejected each of four proofs that were weakened on purpose, by seed 9,536.
 
 ## How the size shrinks
 
@@ -51,7 +51,7 @@ The mount used to infer the kernel's attribute version, to predict whether a sho
 
 | Option | Result |
 |---|---|
-| Evict the page with `POSIX_FADV_DONTNEED`, which skips a referenced one, before another client's change (chosen) | RESULT |
+| Evict the page with `POSIX_FADV_DONTNEED`, which skips a referenced one, before another client's change (chosen) | An append waits for a reference to the page, as `append-overtakes-reader-of-last-page` shows with a pipe. The gain in zeros is not measured |
 | If a mapping or pipe keeps the page, write the new bytes through an internal cached descriptor | Rejected on paper. `inotify` would report `IN_CLOSE_WRITE`, on which pipelines take a file for complete |
 | In that case, keep the old size and fail reads until the last close | Rejected on paper. No program could map a growing file |
 | Refuse the page while this mount has a direct writable handle | Rejected on paper. `write` followed by `mmap` or `sendfile` would fail |
@@ -63,7 +63,9 @@ So the eviction gives up after 200 ms, and is not tried again for 10 s. That tim
 - A pass that started just before a WRITE's reply saw its caller asleep, and took that for a proof. `sendfile-returns-zero-pages` found it within 1 s.
 - At first, only an interruptible sleep ended an assignment. A thread that truncated and then waited for a page in `pwrite` gave `SIGBUS` in about 1 of 4 runs.
 - `stat` could report a size whose raise a later pass had only begun.
-- A test that preempted a spinning reader at random found no zeros in 72 appends. The present one waits for the same page at a higher priority, and so runs when the reader unlocks it.
+- No test reproduced the zeros of a preempted reader on an emulated 6.1 with `preempt=full`, also without the eviction. One preempted a spinning reader at random, in 72 appends.
+  Another woke a `SCHED_FIFO` thread when the reader unlocked the page, in about 240 appends, with and without `page_cache`. In 6.12.124, and probably in 6.1, `sendfile` of a direct
+  handle bypasses the page cache. With a cached one, 6.1 sends a GETATTR for each call, which leaves the race a very small part of its time.
 
 ## Cost
 

@@ -55,6 +55,8 @@ Task<> WritePath::finish_write(WriteArrival arrival, pid_t thread_id, bool is_in
     file_.kernel_size->record_failed_write();
     // The kernel will truncate to its own size, which lacks the earlier WRITEs of this call.
     co_await sizes_.raise_size();
+    // The write may have deferred a shrink.
+    if (file_.kernel_size->needs_shrink()) updater_.schedule_update();
   }
   // After a failure, a synchronous call still raises the size to the end of its previous WRITE.
   const std::uint64_t end = arrival.offset + written_length;
