@@ -260,7 +260,12 @@ Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
   const Result<Attributes> attributes = co_await client_.get_permissions(inode_id);
   if (attributes.code() == ErrorCode::kNotFound) co_return true;
   const DirectoryUses uses = co_await scanner_.scan_descriptors();
-  if (!may_have_mounts(uses, node_id)) {
+  const auto is_former_location = [&](const NodeLocation& location) {
+    const NodeId* occupant = former_occupants_.find(location);
+    return occupant != nullptr && *occupant == node_id;
+  };
+  if (!may_have_mounts(uses, node_id) &&
+      std::ranges::none_of(uses.unresolved_mount_locations, is_former_location)) {
     // That restores the entry, unless the kernel has forgotten the node by then.
     request_move(node_id, kRevalidationDelay);
     co_return true;

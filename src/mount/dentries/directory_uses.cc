@@ -36,14 +36,14 @@ void DirectoryUseScanner::add_with_ancestors(NodeId node_id, absl::flat_hash_set
     node_id = nodes_.get_location(node_id).parent;
 }
 
-std::pair<NodeId, bool> DirectoryUseScanner::find_last_directory(const path& relative_path) const {
+NodeLocation DirectoryUseScanner::find_last_directory(const path& relative_path) const {
   NodeId node_id = kRootNodeId;
   for (const path& name : relative_path) {
     const std::optional<NodeId> child = nodes_.find_directory({node_id, name.native()});
-    if (!child) return {node_id, false};
+    if (!child) return {node_id, name.native()};
     node_id = *child;
   }
-  return {node_id, true};
+  return {node_id, {}};
 }
 
 Task<> DirectoryUseScanner::run_scan() {
@@ -57,10 +57,12 @@ Task<> DirectoryUseScanner::run_scan() {
   co_await kernel_.call(scan);
   uses_ = {};
   for (const path& mount_point : found->mount_points) {
-    mount_times_[find_last_directory(mount_point).first] = loop_.now();
+    const NodeLocation last = find_last_directory(mount_point);
+    mount_times_[last.parent] = loop_.now();
+    if (!last.name.empty()) uses_.unresolved_mount_locations.push_back(last);
   }
   for (const auto& [mount_id, paths] : found->own_mounts) {
-    if (!find_last_directory(paths.first.relative_path()).second)
+    if (!find_last_directory(paths.first.relative_path()).name.empty())
       uses_.bind_mount_paths.push_back(paths.second);
   }
   absl::erase_if(mount_times_, [this](const auto& item) {

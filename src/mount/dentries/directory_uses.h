@@ -21,6 +21,8 @@ namespace shoal {
 struct DirectoryUses {
   absl::flat_hash_set<NodeId> used_nodes;
   absl::flat_hash_set<NodeId> nodes_with_mounts;  // Those of them with a mount point at or below them.
+  // The first name without a directory node on each mount point's path, such as the source of a running move.
+  std::vector<NodeLocation> unresolved_mount_locations;
   // Paths in /proc to the bind mounts whose roots are not known to be directories.
   std::vector<std::filesystem::path> bind_mount_paths;
 };
@@ -41,8 +43,9 @@ class DirectoryUseScanner {
 
  private:
   Task<> run_scan();
-  // Returns the last known directory node on a path from the root, and true if that is the path's end.
-  [[nodiscard]] std::pair<NodeId, bool> find_last_directory(const std::filesystem::path& relative_path) const;
+  // Returns the last known directory node on a path from the root, and the next name, which is empty at the
+  // path's end.
+  [[nodiscard]] NodeLocation find_last_directory(const std::filesystem::path& relative_path) const;
   void add_with_ancestors(NodeId node_id, absl::flat_hash_set<NodeId>& node_ids) const;
 
   EventLoop& loop_;

@@ -32,8 +32,8 @@ def mount_in_namespace(mount_point, reference_type):
     return f"/proc/{holder.pid}/" + ("ns/mnt" if reference_type == "process" else "root" + file_path)
 
 
-def test_lookup(cluster, reference_type):
-    parent_name = reference_type.replace(" ", "-")
+def test_lookup(cluster, reference_type, starts_move):
+    parent_name = f"case{len(cluster.mounts)}"
     remote, local = (f"{cluster.mount_volume()}/{parent_name}" for _ in range(2))
     os.makedirs(remote + "/old/job/output")
     namespace_path = mount_in_namespace(local + "/old/job/output", reference_type)
@@ -43,19 +43,22 @@ def test_lookup(cluster, reference_type):
     os.rename(remote + "/old/job", remote + "/job")
     if IS_CONTROL:
         os.chdir(local + "/job")
-    lookup = concurrent.futures.ThreadPoolExecutor().submit(get_call_result, os.stat, local + "/old/job")
+    executor = concurrent.futures.ThreadPoolExecutor(2)
+    if starts_move:
+        concurrent.futures.wait([executor.submit(os.stat, local + "/job")], 2)
+    lookup = executor.submit(get_call_result, os.stat, local + "/old/job")
     concurrent.futures.wait([lookup], 10 if IS_HIDDEN else 60)
     lock.release()
     result = lookup.result()
     if b"\nresults " not in subprocess.check_output(["nsenter", f"--mount={namespace_path}", "cat", "/proc/mounts"]):
-        return f"the mount below the directory was detached, reference_type={reference_type}"
+        return f"the mount below the directory was detached, {reference_type=}, {starts_move=}"
     return result not in (("ENOENT", "EINTR") if IS_HIDDEN else ("ENOENT",)) and f"stat of the old name gave {result}"
 
 
 def list_violations():
     cluster = LocalCluster(3)
-    reference_types = ["descriptor", "bind mount"] if IS_HIDDEN else ["process"]
-    return list(filter(None, (test_lookup(cluster, reference_type) for reference_type in reference_types)))
+    cases = [("descriptor", False), ("descriptor", True), ("bind mount", True)] if IS_HIDDEN else [("process", False)]
+    return list(filter(None, (test_lookup(cluster, *case) for case in cases)))
 
 
 run_test(list_violations)
