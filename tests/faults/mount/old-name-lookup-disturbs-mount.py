@@ -57,7 +57,7 @@ def test_lookup(cluster, reference_type, starts_move):
 
 def list_violations():
     cluster = LocalCluster(3)
-    cases = [("descriptor", False), ("descriptor", True), ("bind mount", True)] if IS_HIDDEN else [("process", False)]
+    cases = [("descriptor", False), ("descriptor", True), ("bind mount", False)] if IS_HIDDEN else [("process", False)]
     return list(filter(None, (test_lookup(cluster, *case) for case in cases)))
 
 
