@@ -53,11 +53,11 @@ InodeId find_unlinked_inode(SetState& state, const pb::Step& step) {
 SpaceClass classify_unlink(const SpaceContext& context, InodeId inode_id, std::int64_t record_bytes) {
   // Another set admits the drop of its own inode's link.
   if (const Result<pb::Inode> inode = get_inode(context.state, inode_id)) {
-    if (!is_directory(*inode) && inode->attributes().link_count() > 1) return SpaceClass::kPartialRemoval;
+    if (!is_directory(*inode) && inode->attributes().link_count() > 1) return SpaceClass::kPartialUnlink;
     const std::uint64_t first_chunk_size = std::min(get_stored_size(inode->attributes()), kChunkSize);
     record_bytes -= static_cast<std::int64_t>(inode->ByteSizeLong() + first_chunk_size);
   }
-  return record_bytes <= kMaxUnlimitedCopyBytes ? SpaceClass::kRemoval : SpaceClass::kPartialRemoval;
+  return record_bytes <= kMaxUnlimitedCopyBytes ? SpaceClass::kRemoval : SpaceClass::kPartialUnlink;
 }
 
 // Negative for a step that removes a name. The index counts twice.

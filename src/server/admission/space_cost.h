@@ -15,6 +15,7 @@ enum class SpaceClass : std::uint8_t {
   kWriteback,       // Its refusal loses stores to a mapping that have already succeeded.
   kChunkCopy,       // Replaces at least as much live data.
   kPartialRemoval,  // Frees less than it copies.
+  kPartialUnlink,   // As kPartialRemoval, but a limited amount is admitted without free space.
   kRemoval,         // May be delayed, but is never refused.
   kCompletion,      // Ends work that was admitted, or collects garbage. It is charged, but never delayed.
 };
@@ -26,7 +27,7 @@ struct SpaceCost {
   // compaction.
   std::int64_t record_bytes = 0;
   std::int64_t growth_bytes = 0;  // Of a class that may use the reserve: the bytes that only a removal frees.
-  // Only for a writable page lease: the growth that its writebacks can cause. It is not reserved.
+  // If set, later writebacks must fit too, with this much growth. It is not reserved.
   std::optional<std::int64_t> hole_bytes;
 };
 

@@ -20,6 +20,9 @@ constexpr Duration kMinShortageDuration = 3s;
 constexpr std::int64_t kReserveBytesPerRecoveredByte = 4;
 // A removal whose records do not fit waits while those of unlinked files take this part of the reserve.
 constexpr std::int64_t kReserveBytesPerUnlinkedRecordByte = 4;
+// Without free space, partial unlinks may copy this part of the reserve. That is 1/4 of the emergency
+// ballast, whose rest remains for the removals that free space.
+constexpr std::int64_t kReserveBytesPerExcessUnlinkByte = 32;
 constexpr std::int64_t kFreeBytesPerProposedByte = 16;
 constexpr std::int64_t kMinProposalLimitBytes = kMiB;
 
@@ -57,6 +60,7 @@ std::optional<SpaceGate::Reservation> SpaceGate::try_reserve_ample_space(std::in
   stall_.reset();
   writeback_stall_.reset();
   shortage_start_time_.reset();
+  excess_unlink_bytes_ = 0;
   return context_.space_budget.reserve_space({.data_bytes = data_bytes}, now);
 }
 
@@ -77,6 +81,7 @@ std::optional<SpaceGate::Reservation> SpaceGate::try_reserve(SpaceCost cost, con
   if (!find_shortage(is_new_data && cost.data_bytes >= kMinOrderedBytes ? earlier_waiter_bytes : 0)
            .is_empty())
     return std::nullopt;
+  if (cost.space_class != SpaceClass::kCompletion) excess_unlink_bytes_ = 0;
   if (is_new_data) {
     stall_.reset();
     writeback_stall_.reset();
@@ -117,6 +122,11 @@ Result<SpaceGate::Reservation> SpaceGate::check_and_reserve(Attempt& attempt) {
     return context_.space_budget.reserve_space(cost, now);
   }
   const SpaceShortage shortage = context_.space_budget.find_shortage(cost, space, now);
+  if (cost.space_class == SpaceClass::kPartialUnlink && shortage.record_bytes > 0 &&
+      excess_unlink_bytes_ < get_reserve_bytes(space) / kReserveBytesPerExcessUnlinkByte) {
+    excess_unlink_bytes_ += cost.record_bytes;
+    return context_.space_budget.reserve_space(cost, now);
+  }
   if (attempt.cost.space_class == SpaceClass::kWriteback) {
     has_writeback_needed_reserve_ |= shortage.data_bytes > 0;
     const bool is_stalled = stall_ && now - stall_->start_time >= kMinShortageDuration;
@@ -152,7 +162,10 @@ Result<SpaceGate::Reservation> SpaceGate::check_and_reserve_writeback(Attempt& a
   if (!needs_removal) {
     if (!writeback_stall_) writeback_stall_ = {now, context_.log.get_commit_index()};
     const Duration stall_duration = now - writeback_stall_->start_time;
-    should_wait |= stall_duration < kStallTimeout;
+    // The source of a rebuild keeps its garbage for longer.
+    const bool awaits_garbage =
+        shortage.garbage_bytes > shortage.data_bytes && space.usable_bytes > -get_reserve_bytes(space) / 2;
+    should_wait |= awaits_garbage || stall_duration < kStallTimeout;
     // A refusal would lose stores, whereas a member that lacks the log is rebuilt.
     if (shortage.garbage_bytes > 0 && stall_duration >= kMinShortageDuration)
       context_.log.end_retention_before(writeback_stall_->commit_index);

@@ -86,6 +86,8 @@ class SpaceGate {
   std::optional<ReserveShortage> reserve_shortage_;
   std::uint64_t compactable_bytes_ = 0;  // As reported at compactable_time_.
   MonotonicTime compactable_time_;
+  // The record_bytes of the partial unlinks that were admitted without space, since a mutation last fitted.
+  std::int64_t excess_unlink_bytes_ = 0;
   bool has_writeback_needed_reserve_ = false;
   std::optional<WritebackStall> writeback_stall_;
 };

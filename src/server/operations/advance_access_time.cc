@@ -69,6 +69,10 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_return {};
 }
 
+void classify_space(const pb::SetRequest& /*request*/, const SpaceContext& /*context*/, SpaceCost& cost) {
+  cost.space_class = SpaceClass::kRewrite;
+}
+
 }  // namespace
 
 constinit const Operation kAdvanceAccessTimeOperation{
@@ -76,6 +80,7 @@ constinit const Operation kAdvanceAccessTimeOperation{
     .roles = kWriterRoles,
     .get_slot = get_request_slot,
     .add_reads = add_reads,
+    .classify_space = classify_space,
     .apply = apply_request,
     .serve = serve_request,
 };

@@ -17,6 +17,14 @@ def fill_set(client):
             return require(result == -errno.ENOSPC, f"the last shoal_publish returned {result}")
 
 
+def fill_directory_set(client, directory):
+    """Fills only the set that holds `directory`, until it refuses even small writes."""
+    size = MIB
+    for file in [client.open_file(f"{directory}/filler{index}", os.O_CREAT | os.O_RDWR) for index in range(200)]:
+        if size >= 256 and client.library.write_range(file, os.urandom(size), 0) < 0:
+            size //= 4
+
+
 def take_free_space(cluster):
     """Leaves under 1 MiB on each disk for 5 s."""
     for _ in range(50):

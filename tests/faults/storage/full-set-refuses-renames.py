@@ -1,6 +1,7 @@
-"""A full set must accept renames to longer names, or with --unlink, the removal of one of a file's two links.
+"""A full set must accept renames to longer names within 1/8 of its reserve. A refused one must have no effect,
+and renames to shorter names, holes and unlinks must work afterwards.
 
-With --unlink, another program also takes the space for the compaction of the index.
+With --unlink, another program takes all free space, and one of a file's two links must be removable.
 With --control, the set is not filled.
 """
 # Properties: seconds=25 needs=loop variant=unlink
@@ -9,10 +10,11 @@ import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, MIB, Cluster, require, run_test
+from harness import IS_CONTROL, MIB, Cluster, log, require, run_test
 from harness.full_set import fill_set, take_free_space
 
 VALUE_SIZE = 50_000
+MIN_RENAME_COUNT = 500  # Each takes 490 bytes, and 1/8 of the reserve is about 440 KiB.
 
 
 def check_renames(cluster, client):
@@ -21,11 +23,22 @@ def check_renames(cluster, client):
     require(client.publish_file("/sparse") == client.truncate("/sparse", 3 * MIB) == 0, "the sparse file is missing")
     if not IS_CONTROL:
         fill_set(client)
-    results = set(pool.map(lambda path: client.rename(path, path.ljust(250, "x"), 0), paths))
+    results = list(pool.map(lambda path: client.rename(path, path.ljust(250, "x"), 0), paths))
     if result := client.library.punch_hole(client.open_file("/sparse", os.O_WRONLY), MIB, 4096):
         return f"shoal_punch_hole returned {result}"
-    if errors := sorted(errno.errorcode[-result] for result in results if result):
-        return f"shoal_rename failed with {errors}"
+    if errors := set(results) - {0, 0 if IS_CONTROL else -errno.ENOSPC}:
+        return f"shoal_rename returned {errors}"
+    log(f"rename_count={results.count(0)}")
+    if results.count(0) < MIN_RENAME_COUNT:
+        return f"rename_count={results.count(0)} is below {MIN_RENAME_COUNT=}"
+    expected = [path if result else path.ljust(250, "x") for path, result in zip(paths, results)]
+    if sorted("/" + name for name in client.list_directory("/")[1] if name.startswith("f")) != sorted(expected):
+        return "the listing differs from the results of shoal_rename"
+    renamed_paths = [path for path in expected if path.endswith("x")]
+    if errors := set(pool.map(lambda path: client.rename(path, path.rstrip("x"), 0), renamed_paths)) - {0}:
+        return f"shoal_rename to a shorter name returned {errors}"
+    if errors := set(pool.map(client.unlink, paths)) - {0}:
+        return f"shoal_unlink returned {errors}"
 
 
 def check_unlink(cluster, client):

@@ -17,6 +17,7 @@ from harness import (
     run_test,
     write_file,
 )
+from harness.full_set import fill_directory_set
 
 OLD_CONTENT = b"o" * (MIB + 8192)
 
@@ -30,10 +31,7 @@ def check_promise():
     paths = [f"{directory}/file{index}" for index in range(24)]
     for path in paths:
         write_file(root + path, OLD_CONTENT)
-    size = MIB
-    for file in [client.open_file(f"{directory}/filler{index}", os.O_CREAT | os.O_RDWR) for index in range(200)]:
-        if size >= 256 and client.library.write_range(file, os.urandom(size), 0) < 0:
-            size //= 4
+    fill_directory_set(client, directory)
 
     def overwrite_range(path, content, offset):
         if "--library" in sys.argv:

@@ -72,7 +72,7 @@ TEST_F(SpaceCostTest, ChargesAnUnlinkItsDirectory) {
   add_large_attribute(inode_id);
   EXPECT_EQ(estimate_cost(request).space_class, SpaceClass::kRemoval);
   add_large_attribute(kRootInodeId);
-  EXPECT_EQ(estimate_cost(request).space_class, SpaceClass::kPartialRemoval);
+  EXPECT_EQ(estimate_cost(request).space_class, SpaceClass::kPartialUnlink);
   EXPECT_GT(estimate_cost(request).record_bytes, 2 * kAttributeSize);
 }
 
