@@ -16,4 +16,4 @@ Found by a model that tested full sets independently, with `storage/refused-writ
 | An asynchronous direct write of several requests | `fuse_aio_complete` reports any request's error for the whole call |
 | A write across the end of a large file is fenced, and its repetition is refused | The part below the end is already visible. From reading only |
 
-**Tests.** That script, and `storage/short-write-on-full-set`. The variant `library` of the first is expected to fail.
+**Tests.** That script, and `storage/short-write-on-full-set`. `verdicts-space.md` has the verdicts on what remains.

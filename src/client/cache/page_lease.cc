@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/names/lookup.h"
+#include "protocol/stripes.h"
 
 namespace shoal {
 namespace {
@@ -163,6 +164,7 @@ Task<Status> PageLease::run_until_lost(Task<Status> writeback, Pin pin) {
 }
 
 Task<Status> PageLease::validate_read(const pb::Attributes& attributes, bool is_pinned) {
+  hole_size_ = attributes.size() - get_stored_size(attributes);
   const std::uint64_t version = attributes.page_lease_losses().version();
   if (version > losses_.version()) losses_ = attributes.page_lease_losses();
   if (!is_pinned) co_return attributes.has_writable_pages() ? ErrorCode::kWouldBlock : Status();

@@ -87,6 +87,9 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   [[nodiscard]] Timestamp get_loss_timestamp(PageRange pages) const;
   // Call it before the FileCache's removal of the pages returns.
   void record_failed_writeback() { lost_at_ = std::max(lost_at_, lease_.changed_at()); }
+  [[nodiscard]] Router& get_router() { return session_.router; }
+  // Of all holes of the file, as of the last read.
+  [[nodiscard]] std::uint64_t get_hole_size() const { return hole_size_; }
   [[nodiscard]] PageRanges get_held_pages() const;
   [[nodiscard]] bool is_pinned(PageRange pages) const;
 
@@ -154,6 +157,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   Timestamp lost_at_ = 0;                      // Of this session's last failed writeback, under any lease.
   pb::PageLeaseLosses losses_;                 // The newest version that a read has seen.
   std::uint64_t survived_losses_version_ = 0;  // The lease was valid when the losses had this version.
+  std::uint64_t hole_size_ = 0;
   bool is_starting_ = false;
   bool is_ending_ = false;
   bool is_lost_ = false;

@@ -37,9 +37,14 @@ Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, std::uint6
   while (!request.is_answered()) {
     node.record_missing_pages(fill.pages);
     SHOAL_CO_TRY(co_await file_.renew_watch());
+    const bool had_shortage = fill.space_shortage.has_value();
     const Status status = co_await try_fill_pages(fill);
     if (status || request.is_answered()) break;
     node.record_missing_pages(fill.pages);
+    if (fill.space_shortage && !had_shortage) {
+      SHOAL_CO_TRY(co_await hole_space_.admit_page_fault(request.get_thread_id(), *fill.space_shortage));
+      continue;
+    }
     fill.needs_lease = status.code() == ErrorCode::kWouldBlock;
     if (fill.needs_lease) continue;
     if (status.code() != ErrorCode::kStaleDataEpoch) co_return status;
@@ -164,6 +169,10 @@ Task<Status> PageFiller::try_fill_pages(Fill& fill) {
   if (file_.allows_writable_mapping() && file_.kernel_size->get_min() < pages.upper())
     co_await sizes_.raise_size();
   SHOAL_CO_ASSIGN(Bytes content, co_await read_pages(fill));
+  if (file_.allows_writable_mapping() && !fill.space_shortage) {
+    fill.space_shortage = co_await hole_space_.find_shortage(pages.lower(), content, lease.get_hole_size());
+    if (fill.space_shortage) co_return ErrorCode::kNoSpace;
+  }
   if (const std::uint64_t end = pages.lower() + content.size();
       !content.empty() && growth_.may_discard_content(end))
     SHOAL_CO_TRY(co_await growth_.wait_until_caching_is_safe(end));

@@ -6,6 +6,7 @@
 
 #include "client/locks/file_locks.h"
 #include "mount/page_cache/cache_updater.h"
+#include "mount/page_cache/hole_space_checker.h"
 
 namespace shoal {
 
@@ -30,6 +31,8 @@ class PageFiller {
     bool needs_shrink = false;
     // Since then, the caller of the pending extension has been seen only in uninterruptible sleep.
     std::optional<KernelSize::Sequence> writer_sleep_sequence = std::nullopt;
+    // The attempt that sets it fails with kNoSpace. Later attempts skip the check.
+    std::optional<pb::CheckHoleSpace> space_shortage = std::nullopt;
   };
 
   // Fails with kWouldBlock if it needs a page lease, and with kStaleDataEpoch if it should be repeated.
@@ -51,6 +54,7 @@ class PageFiller {
   KernelSizeUpdater& sizes_;
   GrowthGate& growth_;
   CacheUpdater& updater_;
+  HoleSpaceChecker hole_space_{file_.kernel, file_.lease->get_router(), file_.inode_id};
   FileLocks* locks_ = nullptr;
   bool are_writable_fills_stopped_ = false;
   // The earliest start of a lease or of locks under which a page was filled.

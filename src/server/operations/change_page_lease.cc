@@ -1,6 +1,5 @@
 // Starts or ends a page lease, or changes the pages that it holds.
 #include "protocol/file_cache_rules.h"
-#include "protocol/stripes.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
@@ -52,11 +51,7 @@ void classify_space(const pb::SetRequest& request, const SpaceContext& context, 
   if (!inode) return;
   const pb::PageLease* lease = find_page_lease(*inode, change.lease_id());
   if (change.action() == pb::ChangePageLease::START_WRITABLE && (lease == nullptr || !lease->is_writable())) {
-    const std::uint64_t size = inode->attributes().size();
-    const auto hole_size =
-        static_cast<std::int64_t>(size - std::min(size, get_stored_size(inode->attributes())));
-    const std::int64_t first_chunk_bytes = std::min<std::int64_t>(hole_size, kChunkSize);
-    cost.hole_bytes = estimate_local_bytes(context.state, {first_chunk_bytes, hole_size - first_chunk_bytes});
+    cost.hole_bytes = 0;  // CheckHoleSpace decides on each page fault in a hole.
   } else if (change.action() == pb::ChangePageLease::NOTIFY_WATCHERS) {
     cost.space_class = SpaceClass::kCompletion;
   } else if (lease != nullptr || inode->attributes().has_writable_pages() ||

@@ -11,6 +11,7 @@ std::span<const Operation* const> list_operations() {
       &kAnnounceMoveOperation,
       &kAppendOperation,
       &kChangePageLeaseOperation,
+      &kCheckHoleSpaceOperation,
       &kCheckReplicationOperation,
       &kCheckUndecidedOperation,
       &kConfirmMissingInodeOperation,

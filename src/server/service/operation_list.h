@@ -10,6 +10,7 @@ extern const Operation kAdvanceAccessTimeOperation;
 extern const Operation kAnnounceMoveOperation;
 extern const Operation kAppendOperation;
 extern const Operation kChangePageLeaseOperation;
+extern const Operation kCheckHoleSpaceOperation;
 extern const Operation kCheckReplicationOperation;
 extern const Operation kCheckUndecidedOperation;
 extern const Operation kConfirmMissingInodeOperation;

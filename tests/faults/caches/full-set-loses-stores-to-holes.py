@@ -1,6 +1,6 @@
 """Stores to the holes of a mapped file on a full set must either raise SIGBUS or be saved.
 
-If they are lost, msync must report ENOSPC. With --leased, a page fault precedes the filling of the set.
+If they are lost, msync must report ENOSPC. With --leased, all pages are cached before the set fills.
 With --control, the set is not filled.
 """
 # Properties: seconds=15 timeout=170 variant=leased
@@ -11,6 +11,7 @@ import sys
 
 from harness import IS_CONTROL, MIB, LocalCluster, get_call_result, require, run_test
 from harness.full_set import fill_set
+from harness.mappings import store_in_child
 
 SIZE = 8 * MIB  # Exceeds the reserve.
 
@@ -22,13 +23,10 @@ def check_stores():
     os.ftruncate(descriptor, SIZE)
     mapping, content = mmap.mmap(descriptor, SIZE), os.urandom(SIZE)
     if "--leased" in sys.argv:
-        require(mapping[0] == 0, "a hole is not zero")
+        require(mapping[:] == bytes(SIZE), "a hole is not zero")
     if not IS_CONTROL:
         fill_set(client)
-    if (process_id := os.fork()) == 0:
-        mapping[:] = content
-        os._exit(0)
-    if os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]) == -signal.SIGBUS:
+    if store_in_child(mapping, content) == -signal.SIGBUS:
         return None
     result = get_call_result(mapping.flush)
     if client.read_file("/file", SIZE) != content:

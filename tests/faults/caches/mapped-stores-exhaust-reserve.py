@@ -42,8 +42,8 @@ def check_stores():
     expected = bytearray(os.urandom(FILE_SIZE))
     require(client.publish_file("/dense", bytes(expected)) == 0, "shoal_publish of /dense failed")
     dense, sparse = map_file(mount.path + "/dense", FILE_SIZE), map_file(mount.path + "/sparse", SPARSE_SIZE)
-    # A full set would refuse the page lease of this file.
-    require(sparse[0] == 0, "a hole is not zero")
+    # A full set would refuse the page faults on these holes.
+    require(sparse[:] == bytes(SPARSE_SIZE), "a hole is not zero")
     if not IS_CONTROL:
         fill_set(client)
         if (result := fill_holes(sparse)) != "ENOSPC":

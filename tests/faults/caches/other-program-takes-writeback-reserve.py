@@ -10,16 +10,9 @@ import signal
 
 from harness import IS_CONTROL, Cluster, get_call_result, log, require, run_test, wait_until
 from harness.full_set import take_free_space
+from harness.mappings import store_in_child
 
 OLD_CONTENT, NEW_CONTENT = b"\1" * 4096, b"\2" * 4096
-
-
-def store_in_child(mapping):
-    """Returns the exit code of a process that stores NEW_CONTENT."""
-    if (process_id := os.fork()) == 0:
-        mapping[:] = NEW_CONTENT
-        os._exit(0)
-    return os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
 
 
 def check_store():
@@ -33,7 +26,7 @@ def check_store():
     mapping = mmap.mmap(descriptor, 0)
     if not IS_CONTROL:
         take_free_space(cluster)
-    log(f"the store ended with exit_code={(exit_code := store_in_child(mapping))}")
+    log(f"the store ended with exit_code={(exit_code := store_in_child(mapping, NEW_CONTENT))}")
     result = get_call_result(mapping.flush)
     if client.read_file("/file") != (OLD_CONTENT if exit_code == -signal.SIGBUS else NEW_CONTENT):
         return f"the store succeeded but was not saved: msync={result}"
@@ -42,7 +35,7 @@ def check_store():
 
     for disk in [] if IS_CONTROL else cluster.disks.values():
         os.truncate(disk + "/other", 0)
-    if not wait_until(lambda: store_in_child(mapping) == 0, 60):
+    if not wait_until(lambda: store_in_child(mapping, NEW_CONTENT) == 0, 60):
         return "the store still fails 60 s after the space has returned"
     if (result := get_call_result(mapping.flush)) != "success" or client.read_file("/file") != NEW_CONTENT:
         return f"a store after the return of the space was not saved: msync={result}"

@@ -61,7 +61,7 @@ TEST_F(SpaceBudgetTest, ANewLeaderTakesTheUsedReserveForGrowth) {
   EXPECT_FALSE(is_admitted(kHoleFill, -kShareBytes));
 }
 
-TEST_F(SpaceBudgetTest, OnlyAFullSetRefusesTheLeaseOfASparseFile) {
+TEST_F(SpaceBudgetTest, OnlyAFullSetRefusesStoresToLargeHoles) {
   const SpaceCost large_holes{.space_class = SpaceClass::kRewrite, .hole_bytes = 1000 * kReserveBytes};
   EXPECT_TRUE(is_admitted(large_holes, kShareBytes));
   EXPECT_FALSE(is_admitted(large_holes, 0));
