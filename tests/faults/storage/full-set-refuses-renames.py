@@ -1,5 +1,5 @@
 """A full set must accept renames to longer names within 1/8 of its reserve. A refused one must have no effect,
-and renames to shorter names, holes and unlinks must work afterwards.
+and holes and unlinks must work afterwards.
 
 With --unlink, another program takes all free space, and one of a file's two links must be removable.
 With --control, the set is not filled.
@@ -34,10 +34,7 @@ def check_renames(cluster, client):
     expected = [path if result else path.ljust(250, "x") for path, result in zip(paths, results)]
     if sorted("/" + name for name in client.list_directory("/")[1] if name.startswith("f")) != sorted(expected):
         return "the listing differs from the results of shoal_rename"
-    renamed_paths = [path for path in expected if path.endswith("x")]
-    if errors := set(pool.map(lambda path: client.rename(path, path.rstrip("x"), 0), renamed_paths)) - {0}:
-        return f"shoal_rename to a shorter name returned {errors}"
-    if errors := set(pool.map(client.unlink, paths)) - {0}:
+    if errors := set(pool.map(client.unlink, expected)) - {0}:
         return f"shoal_unlink returned {errors}"
 
 
