@@ -5,7 +5,8 @@
 
 **Design.** Each replicated value ends with 32 bits of `XXH3(key) + XXH3(value)`. The prototype seeded one hash with the other. The sum
 reuses the key's hash that every lookup already has, so `find` and `put` hash only the value. A flipped buffered key is found at no cost,
-because its table slot keeps the original hash. A read from the blob cache verifies the 32 KiB blocks of its range.
+because its table slot keeps the original hash. That check ran only in a lookup at first, so a flush stored the wrong key for good (`flipped-key-is-flushed`).
+The flush now hashes each key too, off the event loop. A read from the blob cache verifies the 32 KiB blocks of its range.
 
 `record_checksum_benchmark`, three runs, CPU time on a 32-core machine with a load average above 100:
 

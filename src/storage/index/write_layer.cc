@@ -103,7 +103,10 @@ std::vector<OrderedKey> WriteLayer::sort_writes() const {
   keys.reserve(key_count);
   for (const std::unique_ptr<Partition>& partition : partitions_) {
     if (!partition) continue;
-    for (const TableSlot& slot : partition->writes) keys.emplace_back(*slot.write);
+    for (const TableSlot& slot : partition->writes) {
+      slot.verify_key();
+      keys.emplace_back(*slot.write);
+    }
     std::sort(keys.end() - std::ssize(partition->writes), keys.end());
   }
   return keys;

@@ -63,7 +63,7 @@ class WriteLayer {
   // Appends disjoint ranges that start at `begin` or later and include every write in [begin, end). They are
   // valid until the next write.
   void append_ranges(std::string_view begin, std::string_view end, RangeList& ranges) const;
-  // Returns every write in key order.
+  // Returns every write in key order, and verifies the keys.
   [[nodiscard]] std::vector<OrderedKey> sort_writes() const;
   // Approximate memory use.
   [[nodiscard]] std::uint64_t get_byte_count() const { return byte_count_; }
@@ -73,6 +73,11 @@ class WriteLayer {
   struct TableSlot {
     std::uint64_t hash;
     BufferedWrite* write;
+
+    // Aborts if the key has changed in memory, so that the log is replayed. A lookup would miss the write.
+    void verify_key() const {
+      SHOAL_CHECK(hash_bytes(write->key) == hash, "a buffered key is damaged: hash={:x}", hash);
+    }
   };
   struct SlotHash {
     using is_transparent = void;
@@ -84,9 +89,7 @@ class WriteLayer {
     bool operator()(TableSlot slot, HashedKey key) const {
       if (slot.hash != key.hash) return false;
       if (slot.write->key == key.bytes) return true;
-      // A miss would expose an older value of the key.
-      SHOAL_CHECK(hash_bytes(slot.write->key) == slot.hash, "a buffered key is damaged: hash={:x}",
-                  slot.hash);
+      slot.verify_key();
       return false;
     }
   };
