@@ -22,6 +22,13 @@ void raise_position(wire::EntryPosition& position, LogPosition other) {
   position.set_index(other.index);
 }
 
+// Exceeds the terms that a restored disk has forgotten. Those may include the skip of an earlier
+// confirmation, so the count grows with the wall clock, faster than elections raise a term.
+Term compute_skipped_term_count(const EventLoop& loop) {
+  constexpr Term kMinSkippedTermCount = Term{1} << 20U;
+  return kMinSkippedTermCount + Duration(loop.get_wall_time_ns()) / 100ms;
+}
+
 }  // namespace
 
 Rejoin::Rejoin(Node& node) : node_(node), save_timer_(node.loop) { renew_incarnation(); }
@@ -140,6 +147,7 @@ Status Rejoin::confirm_disk() {
   if (has_proof_) return {};
   node_.loop.get_logger().warn("raft: an administrator has confirmed the disk: term={} last_index={}",
                                node_.get_term(), node_.engine.get_last_index());
+  node_.observe_term(node_.get_term() + compute_skipped_term_count(node_.loop));
   node_.metadata.edit().set_is_confirmed(true);
   node_.metadata.save();
   confirmation_sequence_ = node_.metadata.get().sequence();
