@@ -25,7 +25,23 @@ its peers or of the store. So all three messages carry the elections, and one fu
 
 **"All its members run" after a rack returned empty.** The command took the disk ids of live servers from the store's records. A new store
 leader answers before it has recorded a server's new disk, so the old disk counted as running. A server's own answer now takes precedence.
-That cause is from reading: `confirm-disks-counts-empty-disk` did not hit the race on the previous release. `DiskConfirmationTest` supplies the stale record.
+The record is stale only if the empty server reports last, within 50 ms of another report, while the controller pauses between passes.
+`confirm-disks-counts-empty-disk` now starts the servers in that order, and failed in 3 of 5 runs on 69df01d7. Polling alone, a late server alone and
+pausing the store's followers never hit it. `DiskConfirmationTest` supplies the stale record.
+
+**Forgotten terms.** A restored disk also forgets terms, so the confirmed members reused one. In `restored-disk-forgets-terms` the absent member then
+had the "more recent" log, won an election, and rolled back a file that was acknowledged *after* the confirmation. If it lost, two different entries with one
+index and term passed for equal, and it saved nothing.
+
+| A confirmation raises the term by | Result |
+|---|---|
+| A constant, or a random amount | A second confirmation of the same snapshot can get the same or a lower term. Ids need only differ, but terms must rise |
+| 2^20 plus the wall clock in tenths of a second | Chosen. The constant covers one confirmation with any clock. Two of the same snapshot need a clock that has not gone back |
+
+It is raised at the confirmation and not by the candidate, so every election that counts a confirmed vote has it.
+
+**Drains and revivals** forgot the elections, so the absent member was erased with the last copy (`dropped-entries-of-former-set`, `.revived`).
+The record of a removed set and the membership of a revival now keep them.
 
 **Replaced tests.**
 

@@ -49,6 +49,7 @@ Task<> revive_group(Node& node, std::uint64_t version, std::vector<pb::RaftMembe
   *membership.mutable_desired_members() = membership.voters();
   membership.set_desired_version(version);
   membership.set_revival_version(version);
+  *membership.mutable_uncertain_elections() = node.memberships.get_latest().uncertain_elections();
   node.memberships.set_forced(std::move(membership));
   node.election.campaign_soon();
   node.notify_status_change();

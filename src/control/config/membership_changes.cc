@@ -230,8 +230,9 @@ pb::Assignment make_server_assignment(const ServerMonitor& monitor, const pb::He
     const bool is_of_volume = heartbeat.volume_id() == configuration.get_volume().id();
     assignment.set_is_revoked(former_set->has_revival() && is_of_volume);
     assignment.set_must_erase(is_of_volume && is_replica_redundant(monitor, *former_set, heartbeat));
-    if (const pb::Heartbeat* leader = monitor.find_leader(former_set->id()))
-      *assignment.mutable_uncertain_elections() = leader->replica().uncertain_elections();
+    const pb::Heartbeat* leader = monitor.find_leader(former_set->id());
+    *assignment.mutable_uncertain_elections() =
+        leader == nullptr ? former_set->uncertain_elections() : leader->replica().uncertain_elections();
   }
   return assignment;
 }

@@ -79,9 +79,12 @@ void Rebalancer::plan_completion(SetId set_id, pb::ConfigurationChange& change) 
         plan_move_completion(move, change);
       }
       break;
-    case OperationKind::kVerifyEmpty:
-      *change.add_sets() = make_removed_set(set_id, change.version());
+    case OperationKind::kVerifyEmpty: {
+      pb::SetRecord& set = *change.add_sets() = make_removed_set(set_id, change.version());
+      if (const pb::Heartbeat* leader = monitor_.find_leader(set_id))
+        *set.mutable_uncertain_elections() = leader->replica().uncertain_elections();
       break;
+    }
   }
 }
 

@@ -28,6 +28,7 @@ from harness.cluster import block_connections
 from harness.files import erase_content
 
 IS_REPLACED = "--replaced" in sys.argv
+IS_DRAINED, IS_REVIVED = "--drained" in sys.argv, "--revived" in sys.argv  # For dropped-entries-of-former-set.
 CONTENT = make_content("/dropped-file", 4096)
 
 
@@ -43,7 +44,7 @@ def has_warning(cluster):
 def check_saved_file(cluster, node):
     if not wait_until(lambda: has_warning(cluster), 30):
         return "the status does not report the dropped file"
-    if IS_REPLACED:
+    if IS_REPLACED or IS_DRAINED or IS_REVIVED:
         require_within(lambda: "erasing the data" in node.read_log(), 30, "the erasure")
     elif not cluster.wait_until_healthy():
         return "the returning member does not rejoin"
@@ -96,6 +97,16 @@ def check_confirmation():
         require_within(lambda: absent.name not in cluster.list_members(), 60, "the replacement")
         require(cluster.wait_until_healthy(), "the set is not healthy")
         block_connections((absent, node) for node in cluster.list_nodes("server"))
+    if IS_DRAINED:
+        cluster.run_checked("add-servers", *cluster.start_servers(3))
+        cluster.run_checked("drain-set", 1)
+        require_within(lambda: list(cluster.get_sets()) == [2], 60, "the removal of the set")
+    if IS_REVIVED:
+        damaged.erase_disk()
+        damaged.start()
+        arguments = ["revive-set", 1, "--accept-data-loss", "--lost", absent.name]
+        require_within(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 90, "the revival")
+        require(cluster.wait_until_healthy(120), "the revived set is not healthy")
     absent.start()
     return check_saved_file(cluster, absent)
 
