@@ -50,4 +50,5 @@ The record of a removed set and the membership of a revival now keep them.
 | `LastFrameWithAnUnwrittenSectorIsNotReported` | `LastFrameWithASectorOfZerosIsReported`, `LastFrameWithAHeaderOfZerosIsReported` | It required the guess |
 | `ConfirmationDoesNotCoverADamagedLastFrame` | `DamagedLastFrameIsReportedUntilTheThirdMemberReturns`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Consent now covers that frame |
 
+`restored-disk-confirmed` writes while the store and a member are down, so it has a second set as a [witness](witness-lease.md).
 The tests that need a confirmation pass `--accept-data-loss`.

@@ -7,6 +7,7 @@ from harness import (
     IS_CONTROL,
     Cluster,
     count_read_results,
+    make_directory_on_set,
     publish_files,
     remove_host_marks,
     require_within,
@@ -20,15 +21,19 @@ def check_files():
     cluster.create_disk("s1", 256)
     cluster.create_volume(3)
     restored, lagging, absent = cluster.list_nodes("server")
+    # The second set is the witness that lets the first serve without the store and a member.
+    cluster.run_checked("add-servers", *cluster.start_servers(3, capacity="256MiB"))
+    cluster.run_checked("rebalance", "wait")
     client, disk = cluster.connect_client(), cluster.disks["s1"]
-    publish_files(client, ["/before-snapshot"])
+    directory = make_directory_on_set(cluster, client, "directory", 1)
+    publish_files(client, [directory + "/before-snapshot"])
     # A running configuration store would record the member's progress, and so detect the rollback.
     cluster.stop_nodes(lagging.name, restored.name, *(node.name for node in cluster.list_store_members()))
     run_command("fsfreeze", "--freeze", disk)
     run_command("cp", disk + ".img", disk + ".snapshot")
     run_command("fsfreeze", "--unfreeze", disk)
     restored.start()
-    publish_files(client, ["/after-snapshot"])
+    publish_files(client, [directory + "/after-snapshot"])
     cluster.stop_nodes(*cluster.nodes)
     remove_host_marks()
     if not IS_CONTROL:
@@ -42,7 +47,7 @@ def check_files():
         return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
 
     require_within(confirm_disks, 120, "the confirmed members have elected a leader")
-    counts = count_read_results(cluster, ["/before-snapshot", "/after-snapshot"])
+    counts = count_read_results(cluster, [directory + "/before-snapshot", directory + "/after-snapshot"])
     return counts != {"intact": 2} and f"the acknowledged files are {counts}"
 
 

@@ -10,6 +10,7 @@ from harness import (
     IS_CONTROL,
     Cluster,
     count_read_results,
+    make_directory_on_set,
     publish_files,
     remove_host_marks,
     require_within,
@@ -27,16 +28,20 @@ def check_files():
     cluster.create_disk("s1", 256)
     cluster.create_volume(3)
     restored, lagging, absent = cluster.list_nodes("server")
+    # The second set is the witness that lets the first serve without the store and a member.
+    cluster.run_checked("add-servers", *cluster.start_servers(3, capacity="256MiB"))
+    cluster.run_checked("rebalance", "wait")
     client, disk = cluster.connect_client(), cluster.disks["s1"]
+    directory = make_directory_on_set(cluster, client, "directory", 1)
 
     def run_elections():
         for index in range(ELECTION_COUNT):
             cluster.stop_nodes(restored.name, absent.name)
             restored.start()
             absent.start()
-            publish_files(client, [f"/election-{index}"])
+            publish_files(client, [f"{directory}/election-{index}"])
 
-    publish_files(client, ["/before-snapshot"])
+    publish_files(client, [directory + "/before-snapshot"])
     # A running configuration store would record the member's progress, and so detect the rollback.
     cluster.stop_nodes(lagging.name, *(node.name for node in cluster.list_store_members()))
     if IS_CONTROL:
@@ -46,7 +51,7 @@ def check_files():
     run_command("fsfreeze", "--unfreeze", disk)
     if not IS_CONTROL:
         run_elections()
-    publish_files(client, ["/after-snapshot"])
+    publish_files(client, [directory + "/after-snapshot"])
     cluster.stop_nodes(*cluster.nodes)
     remove_host_marks(restored.data_directory)
     run_command("mount", "-o", "loop", disk + ".snapshot", disk)
@@ -59,14 +64,15 @@ def check_files():
         return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
 
     require_within(confirm_disks, 120, "the confirmed members have elected a leader")
-    publish_files(cluster.connect_client(), ["/after-confirmation"])
+    publish_files(cluster.connect_client(), [directory + "/after-confirmation"])
     leader = cluster[cluster.get_leader()]
     leader.stop()  # The member with the most recent log then wins the next election.
     absent.start()
     time.sleep(3)
     leader.start()
     paths = wait_until(lambda: glob.glob(absent.data_directory + "/dropped-entries/*"), 30)
-    if (counts := count_read_results(cluster, ["/before-snapshot", "/after-confirmation"])) != {"intact": 2}:
+    counts = count_read_results(cluster, [directory + "/before-snapshot", directory + "/after-confirmation"])
+    if counts != {"intact": 2}:
         cluster.run_admin("status")
         return f"the files of the confirmed log are {counts}"
     if not paths or "after-snapshot" not in run_shoal("dump-log", paths[0]).stdout:
