@@ -8,12 +8,6 @@
 namespace shoal {
 namespace {
 
-// The submitter of an asynchronous call may never go to sleep. Any other caller sleeps within this CPU time.
-constexpr Duration kMaxCpuTimeBeforeSleep = 10ms;
-constexpr Duration kCpuTimeCheckPeriod = 1ms;
-// For a write that fails, or is not atomic, unless its call is identified.
-constexpr Duration kRequiredCallTimeout = 1s;
-
 // For a READ or WRITE. The kernel names a lock owner only if it bypasses the page cache.
 bool is_direct_io(const fuse_file_info& info) { return info.lock_owner != 0; }
 
@@ -28,34 +22,23 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
 }
 
 // The submitter of an asynchronous write may already be in another call, so the call must name the same file.
-Task<std::optional<SystemCall>> find_writing_call(EventLoop& loop, pid_t thread_id, FileId file_id,
-                                                  Duration timeout) {
-  const std::optional<SystemCall> call = co_await find_system_call(loop, thread_id, timeout);
-  const std::optional<int> descriptor = call ? call->find_written_descriptor() : std::nullopt;
-  if (!descriptor || get_descriptor_file_id(thread_id, *descriptor) != file_id) co_return std::nullopt;
-  co_return call;
+bool is_write_to_file(const SystemCall& call, pid_t thread_id, FileId file_id) {
+  const std::optional<int> descriptor = call.find_written_descriptor();
+  return descriptor && get_descriptor_file_id(thread_id, *descriptor) == file_id;
 }
 
-// For a write whose caller may not wait for it. Waits for a caller that was preempted before it could sleep.
-Task<std::optional<SystemCall>> find_synchronous_writing_call(EventLoop& loop, pid_t thread_id,
-                                                              FileId file_id) {
-  const MonotonicTime deadline = loop.now() + kRequiredCallTimeout;
-  for (std::optional<Duration> first_cpu_time; loop.now() < deadline;) {
-    const std::optional<SystemCall> call =
-        co_await find_writing_call(loop, thread_id, file_id, kCpuTimeCheckPeriod);
-    if (call) co_return call;
-    if (!read_system_call_text(thread_id).starts_with("running")) break;
-    const std::optional<Duration> cpu_time = read_cpu_time(thread_id);
-    if (!first_cpu_time) first_cpu_time = cpu_time;
-    if (!cpu_time || *cpu_time - first_cpu_time.value_or(0s) >= kMaxCpuTimeBeforeSleep) break;
-  }
-  co_return co_await find_writing_call(loop, thread_id, file_id, 0s);
-}
-
-// For a WRITE whose call was not gathered. The vectored call of an unidentified caller is not recognized.
-bool may_have_further_request(const std::optional<SystemCall>& call, const KernelWrite& write) {
-  return !write.is_in_page_cache &&
-         may_fill_request(write.content.size(), call && call->is_vectored_write() ? call->arguments[2] : 1);
+// For an append of `length` bytes whose call was not gathered. The vectored call of an untraceable caller is
+// not recognized.
+Task<bool> may_have_further_request(KernelCaller& kernel, const OpenInode& inode,
+                                    std::optional<SystemCall> call, pid_t thread_id, std::size_t length) {
+  if (length < kMinSplitRequestLength) co_return false;
+  if (call) co_return may_fill_request(length, call->is_vectored_write() ? call->arguments[2] : 1);
+  const SubmissionState state = read_submission_state(thread_id);
+  if (state != SubmissionState::kComplete)
+    co_return state == SubmissionState::kInProgress || may_fill_request(length, 1);
+  // The caller holds the inode's lock, so every later WRITE belongs to its call.
+  co_await kernel.wait_for_queued_requests(inode.permissions.inode_id);
+  co_return inode.appends.has_waiting_append();
 }
 
 }  // namespace
@@ -137,18 +120,18 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
     SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
   }
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
+  const bool inspects_overwrite =
+      !write.is_append && (write.is_ambiguous || ChunkGatherer::may_need_gathering(write));
   std::optional<SystemCall> call;
   if (write.is_append) {
     // The kernel makes even an asynchronous append wait, because it extends the file.
-    call = co_await find_writing_call(loop_, write.thread_id, file_id, kRequiredCallTimeout);
-  } else if (write.is_ambiguous || ChunkGatherer::may_need_gathering(write)) {
-    Task<std::optional<SystemCall>> search =
-        write.is_ambiguous || !handle.has_unidentified_write
-            ? find_synchronous_writing_call(loop_, write.thread_id, file_id)
-            : find_writing_call(loop_, write.thread_id, file_id, 0s);
-    call = co_await search;
-    handle.has_unidentified_write = !call;
+    call = co_await find_system_call(loop_, write.thread_id, kRequiredCallTimeout);
+  } else if (inspects_overwrite) {
+    const Duration timeout = write.is_ambiguous || !handle.has_unidentified_write ? kRequiredCallTimeout : 0s;
+    call = co_await find_call_unless_busy(loop_, write.thread_id, timeout);
   }
+  if (call && !is_write_to_file(*call, write.thread_id, file_id)) call.reset();
+  if (inspects_overwrite) handle.has_unidentified_write = !call;
   if (call && (write.is_append || write.is_ambiguous)) {
     write.is_append = call->is_appending_write(has_append_flag);
     write.is_ambiguous = false;
@@ -163,7 +146,9 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
     co_await handle.inode->chunk_gatherer.gather_content(kernel_, *call, write);
   }
   const bool is_append = write.is_append;
-  const bool may_continue = is_append && !is_whole_call && may_have_further_request(call, write);
+  bool may_continue = false;
+  if (is_append && !is_whole_call && !write.is_in_page_cache)
+    may_continue = co_await may_have_further_request(kernel_, *handle.inode, call, write.thread_id, length);
   if (is_append) handle.inode->append_turn.prepare_append(handle.file, may_continue);
   const Result<std::size_t> written_length = co_await write_content(caller, handle, std::move(write));
   if (is_append && (!may_continue || !written_length)) handle.inode->append_turn.end_turn();

@@ -28,6 +28,9 @@ class AppendQueue {
     co_return result;
   }
 
+  // For the append that is running.
+  [[nodiscard]] bool has_waiting_append() const { return queued_count_ > finished_count_ + 1; }
+
  private:
   std::uint64_t queued_count_ = 0;
   std::uint64_t finished_count_ = 0;

@@ -9,9 +9,6 @@
 namespace shoal {
 namespace {
 
-// The kernel starts another request after 256 pages, each of which has at least one byte.
-constexpr std::uint64_t kMinSplitRequestLength = 256;
-
 // Returns the bytes that `call` writes from `offset` to the end of that chunk, if it writes
 // `preceding_content` before them. Otherwise returns none.
 std::string read_rest_of_chunk(pid_t thread_id, const SystemCall& call, std::uint64_t offset,

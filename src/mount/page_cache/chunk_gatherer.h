@@ -12,6 +12,9 @@
 
 namespace shoal {
 
+// The kernel starts another request after 256 pages, each of which has at least one byte.
+constexpr std::uint64_t kMinSplitRequestLength = 256;
+
 // True if `length` bytes from `buffer_count` buffers can occupy all 256 pages of a request.
 bool may_fill_request(std::uint64_t length, std::uint64_t buffer_count);
 

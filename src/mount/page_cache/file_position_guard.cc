@@ -7,11 +7,14 @@
 #include <bit>
 #include <map>
 
+#include "mount/page_cache/chunk_gatherer.h"
 #include "mount/procfs/address_space.h"
+#include "mount/procfs/call_segments.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/descriptor_table.h"
 #include "mount/procfs/registered_files.h"
 #include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_activity.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -107,30 +110,55 @@ bool may_have_unmapped_call_at_file_position(const DirectTransfer& transfer, Fil
   return !has_descriptor;
 }
 
+enum class SearchResult : std::uint8_t { kNoEntry, kEntryAtFilePosition, kUnmappedQueue };
+
+SearchResult search_submission_queues(const DirectTransfer& transfer, FileId file_id) {
+  const std::map<ino_t, SubmissionQueue> queues = read_submission_queues(transfer.thread_id);
+  for (const auto& [ring_id, queue] : queues) {
+    if (has_call_at_file_position(transfer, file_id, ring_id, queue))
+      return SearchResult::kEntryAtFilePosition;
+  }
+  return may_have_unmapped_call_at_file_position(transfer, file_id, queues) ? SearchResult::kUnmappedQueue
+                                                                            : SearchResult::kNoEntry;
+}
+
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
   const std::optional<int> descriptor =
       call.is_synchronous_read() ? static_cast<int>(call.arguments[0]) : call.find_written_descriptor();
   return descriptor && get_descriptor_file_id(transfer.thread_id, *descriptor) == file_id;
 }
 
-Task<bool> is_at_file_position(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer) {
-  if (read_system_call_text(transfer.thread_id).empty()) co_return false;
-  const FileId file_id(kernel.get_mount_point().device, transfer.inode_id);
-  const std::optional<SystemCall> call =
-      co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
-  if (call && is_synchronous_transfer(*call, transfer, file_id)) co_return false;
-  const std::function<int()> count_entries = [transfer, file_id] {
-    const std::map<ino_t, SubmissionQueue> queues = read_submission_queues(transfer.thread_id);
-    if (may_have_unmapped_call_at_file_position(transfer, file_id, queues)) return 1;
-    return static_cast<int>(std::ranges::count_if(queues, [&](const auto& ring) {
-      return has_call_at_file_position(transfer, file_id, ring.first, ring.second);
-    }));
-  };
-  const int entry_count = co_await kernel.call_as_application(count_entries);
-  co_return entry_count != 0;
+// Does not wait for a runnable caller, because the result only saves a search.
+bool may_be_asynchronous(const DirectTransfer& transfer) {
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(transfer.thread_id));
+  return !call ||
+         !(transfer.is_write ? call->find_written_descriptor().has_value() : call->is_synchronous_read());
 }
 
 }  // namespace
+
+Task<bool> FilePositionGuard::is_at_outdated_position(EventLoop& loop, KernelCaller& kernel,
+                                                      DirectTransfer transfer) {
+  const bool follows_asynchronous_call = last_call_.may_be_asynchronous &&
+                                         last_call_.min_offset <= transfer.offset &&
+                                         transfer.offset <= last_call_.max_offset;
+  if (read_system_call_text(transfer.thread_id).empty()) co_return false;
+  const FileId file_id(kernel.get_mount_point().device, transfer.inode_id);
+  std::optional<SystemCall> call = co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
+  const auto has_correct_offset = [&](bool may_follow_entry) {
+    return call && is_synchronous_transfer(*call, transfer, file_id) &&
+           !(may_follow_entry && uses_file_position(*call));
+  };
+  if (has_correct_offset(follows_asynchronous_call)) co_return false;
+  inspects_each_transfer_ |= call && uses_file_position(*call);
+  const std::function<int()> search = [transfer, file_id] {
+    return static_cast<int>(search_submission_queues(transfer, file_id));
+  };
+  const auto result = static_cast<SearchResult>(co_await kernel.call_as_application(search));
+  if (result == SearchResult::kNoEntry) co_return false;
+  if (!call) call = co_await find_call_unless_busy(loop, transfer.thread_id, kRequiredCallTimeout);
+  co_return !has_correct_offset(follows_asynchronous_call && result == SearchResult::kEntryAtFilePosition);
+}
 
 bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id) {
   return kernel.advances_file_position() || !read_system_call_text(thread_id).empty();
@@ -140,17 +168,24 @@ Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& ke
                                                DirectTransfer transfer) {
   if (transfer.length == 0 || kernel.advances_file_position()) co_return {};
   if (has_failed_ || (begin_ <= transfer.offset && transfer.offset < end_)) {
-    const bool is_repetition = co_await is_at_file_position(loop, kernel, transfer);
+    const bool is_repetition = co_await is_at_outdated_position(loop, kernel, transfer);
     has_failed_ |= is_repetition;
     // After EOPNOTSUPP, a library would repeat the call synchronously, at the same wrong position.
     if (is_repetition) {
-      co_return make_error(ErrorCode::kIo,
-                           "an io_uring call with offset -1 would repeat offset {} of inode {}, because the "
-                           "kernel has not advanced the file position; use explicit offsets",
-                           transfer.offset, transfer.inode_id);
+      co_return make_error(
+          ErrorCode::kIo,
+          "a call would repeat offset {} of inode {}, because the kernel has not advanced the "
+          "file position after an io_uring call with offset -1; use explicit offsets",
+          transfer.offset, transfer.inode_id);
     }
   }
   if (transfer.offset != end_) begin_ = transfer.offset;
+  const bool may_continue_call = transfer.offset == end_ && may_fill_request(end_ - last_call_.max_offset, 1);
+  // Many programs rewind after their first read.
+  const bool is_inspected = end_ == 0 || inspects_each_transfer_;
+  last_call_ = {.min_offset = may_continue_call ? last_call_.min_offset : transfer.offset,
+                .max_offset = transfer.offset,
+                .may_be_asynchronous = !is_inspected || may_be_asynchronous(transfer)};
   end_ = transfer.offset + transfer.length;
   co_return {};
 }

@@ -1,4 +1,4 @@
-// Fails an io_uring call at the file position that would repeat the range of the previous call
+// Fails a call at the file position that would repeat the range of an io_uring call
 // (journal/bug-io-uring-file-position.md).
 //
 // Recent kernels do not advance the position after an asynchronous call on a direct handle. The request
@@ -31,8 +31,20 @@ class FilePositionGuard {
   Task<Status> check_transfer(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer);
 
  private:
+  // The bounds are those of the offset at which the call began.
+  struct LastCall {
+    std::uint64_t min_offset = 0;
+    std::uint64_t max_offset = 0;
+    bool may_be_asynchronous = false;
+  };
+
+  Task<bool> is_at_outdated_position(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer);
+
   std::uint64_t begin_ = 0;
   std::uint64_t end_ = 0;
+  LastCall last_call_;
+  // Set once a synchronous call has caused a search of the queues, which costs more than many inspections.
+  bool inspects_each_transfer_ = false;
   bool has_failed_ = false;  // Every later transfer is then checked.
 };
 

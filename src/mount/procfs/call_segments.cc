@@ -11,13 +11,17 @@ namespace {
 
 // The kernel advances the file position after the last request of a call.
 std::optional<std::uint64_t> find_call_offset(pid_t thread_id, const SystemCall& call) {
-  constexpr auto kNumbersWithoutOffset = std::to_array<long>({SYS_read, SYS_readv, SYS_write, SYS_writev});
-  const std::uint64_t offset = call.arguments[3];
-  if (std::ranges::count(kNumbersWithoutOffset, call.number) == 0 && offset != UINT64_MAX) return offset;
+  if (!uses_file_position(call)) return call.arguments[3];
   return find_descriptor_position(thread_id, static_cast<int>(call.arguments[0]));
 }
 
 }  // namespace
+
+bool uses_file_position(const SystemCall& call) {
+  constexpr auto kNumbersWithoutOffset = std::to_array<long>({SYS_read, SYS_readv, SYS_write, SYS_writev});
+  if (call.number == SYS_preadv2 || call.number == SYS_pwritev2) return call.arguments[3] == UINT64_MAX;
+  return std::ranges::count(kNumbersWithoutOffset, call.number) != 0;
+}
 
 std::vector<CallSegment> list_call_segments(pid_t thread_id, const SystemCall& call,
                                             std::uint64_t range_offset, std::uint64_t range_length) {

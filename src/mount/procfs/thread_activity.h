@@ -5,14 +5,28 @@
 
 #include <optional>
 
-#include "base/common/units.h"
+#include "mount/procfs/system_call.h"
 
 namespace shoal {
+
+// For a request that fails, or is not atomic, unless its call is identified.
+constexpr Duration kRequiredCallTimeout = 1s;
 
 // True if the thread has ended, or sleeps in a kernel function that does not belong to FUSE. Its unanswered
 // requests are then asynchronous. False if that is unknown.
 bool is_idle_outside_fuse(pid_t thread_id);
-// No value if the thread is not visible.
-std::optional<Duration> read_cpu_time(pid_t thread_id);
+
+// For a request whose caller may not wait for it. As find_system_call, but a thread that was preempted does
+// not count as a busy submitter.
+Task<std::optional<SystemCall>> find_call_unless_busy(EventLoop& loop, pid_t thread_id, Duration timeout);
+
+enum class SubmissionState : std::uint8_t {
+  kUnknown,     // The mount may not trace the thread, or it sends one request at a time.
+  kInProgress,  // It can queue further requests of its call.
+  kComplete,    // It has queued all of them, and waits for the replies.
+};
+
+// For the caller of an unanswered WRITE that extends a file.
+SubmissionState read_submission_state(pid_t thread_id);
 
 }  // namespace shoal
