@@ -19,6 +19,19 @@ constexpr int kMaxLevelingRoundCount = 8;
 // Each leveling adds intervals to the layout and doubles the delay, so that short-lived files cause few.
 constexpr Duration kMaxLevelingDelay = 1h;
 
+// Includes the last reports of followers and of dead members, since the set may have no leader.
+std::uint64_t get_max_reported_bytes(const ServerMonitor& monitor, SetId set_id) {
+  const pb::SetRecord* set = monitor.get_configuration().find_set(set_id);
+  if (set == nullptr) return 0;
+  std::uint64_t byte_count = 0;
+  for (const pb::RaftMember& member : set->members()) {
+    const auto report = monitor.get_reports().find(member.name());
+    if (report != monitor.get_reports().end())
+      byte_count = std::max(byte_count, report->second.heartbeat.stored_bytes());
+  }
+  return byte_count;
+}
+
 }  // namespace
 
 UsageSurvey::UsageSurvey(EventLoop& loop, const ServerMonitor& monitor, Duration leveling_delay,
@@ -111,7 +124,7 @@ Task<UsageSample> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
   const auto run_measurement = [&]() -> Task<> {
     std::vector<Task<Status>> measurements;
     for (const SetId set_id : set_ids) {
-      if (get_stored_bytes(set_id) > 0) measurements.push_back(measure_set(set_id, usage));
+      if (get_max_reported_bytes(monitor_, set_id) > 0) measurements.push_back(measure_set(set_id, usage));
     }
     const std::vector<Status> statuses = co_await await_all(loop_, std::move(measurements));
     is_complete =
@@ -122,7 +135,7 @@ Task<UsageSample> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
   scope.spawn(run_measurement());
   if (!scope.empty()) co_await finished.wait_for(kMaxMoveDelay);
   std::uint64_t stored_bytes = 0;
-  for (const SetId set_id : set_ids) stored_bytes += get_stored_bytes(set_id);
+  for (const SetId set_id : set_ids) stored_bytes += get_max_reported_bytes(monitor_, set_id);
   const std::uint64_t measured_bytes = std::accumulate(usage.begin(), usage.end(), std::uint64_t{0});
   co_return UsageSample{usage, is_complete ? 0 : stored_bytes - std::min(stored_bytes, measured_bytes)};
 }

@@ -20,6 +20,16 @@ Duration extrapolate(Duration elapsed, std::uint64_t finished_amount, std::uint6
   return std::chrono::duration_cast<Duration>(std::min<Seconds>(estimate, kMaxEstimate));
 }
 
+// A move reports an error only after a timeout, which is much later than the status shows a missing leader.
+bool is_working(const pb::MoveProgress& move, const pb::ClusterStatus& status) {
+  const auto blocks_move = [&move](const pb::SetStatus& set) {
+    return set.leader_name().empty() &&
+           (set.id() == move.source_set_id() || set.id() == move.destination_set_id());
+  };
+  return move.error().empty() && !move.is_paused() && !move.is_handoff_stalled() &&
+         std::ranges::none_of(status.sets(), blocks_move);
+}
+
 }  // namespace
 
 void RebalanceProgress::add_sample(MonotonicTime time, const pb::ClusterStatus& status) {
@@ -35,9 +45,8 @@ void RebalanceProgress::add_sample(MonotonicTime time, const pb::ClusterStatus& 
       sample.copied_bytes += move.copied_bytes() - std::min(previous_bytes, move.copied_bytes());
     }
   }
-  const bool has_working_move = std::ranges::any_of(status.moves(), [](const pb::MoveProgress& move) {
-    return move.error().empty() && !move.is_paused() && !move.is_handoff_stalled();
-  });
+  const bool has_working_move = std::ranges::any_of(
+      status.moves(), [&](const pb::MoveProgress& move) { return is_working(move, status); });
   if (has_working_move || status.is_balanced() || samples_.empty() ||
       sample.remaining_slot_count < samples_.back().remaining_slot_count)
     last_progress_time_ = time;

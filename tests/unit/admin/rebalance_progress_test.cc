@@ -53,6 +53,19 @@ TEST(RebalanceProgressTest, HasNoEstimateWhileEveryMoveFails) {
   EXPECT_EQ(progress.estimate_remaining_time(), 16s);
 }
 
+TEST(RebalanceProgressTest, HasNoEstimateWhileASetOfTheMoveHasNoLeader) {
+  for (const std::uint32_t set_id : {1, 2, 3}) {
+    RebalanceProgress progress;
+    progress.add_sample(MonotonicTime(0s), make_status(100, 1000, 1, 50));
+    pb::ClusterStatus status = make_status(100, 800, 1, 250);
+    status.mutable_moves(0)->set_source_set_id(1);
+    status.mutable_moves(0)->set_destination_set_id(2);
+    status.add_sets()->set_id(set_id);
+    progress.add_sample(MonotonicTime(2s), status);
+    EXPECT_EQ(progress.estimate_remaining_time().has_value(), set_id == 3) << set_id;
+  }
+}
+
 TEST(RebalanceProgressTest, IgnoresACounterThatRestartsAndForgetsOldSamples) {
   RebalanceProgress progress;
   progress.add_sample(MonotonicTime(0s), make_status(100, 1000, 1, 0));
