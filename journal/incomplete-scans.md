@@ -12,7 +12,9 @@ The design was at fault too: three replicas protected nothing, because the leade
 |---|---|---|---|
 | A move's scan, then its purge | Files lost on all replicas | `MoveChecksum`, and `confirm_writes` | `move-with-persistent-omission`, `move-with-transient-omission` |
 | A move's change log | The same | Its ids are consecutive | Unit test |
-| Widening | Lost names | `entry_count`, and a lookup of each entry | `widening-with-omission` |
+| A move's retry records | A request runs twice | The checksum's scan adds them to the change log, and `confirm_writes` covers their number | Unit test |
+| A move that an earlier release began | Files lost on all replicas | It is cancelled and repeated | `upgrade-keeps-unverified-copy` |
+| Widening | Lost names | `entry_count`, and a lookup of each entry | `widening-with-omission`, and a unit test |
 | `rmdir` of a wide directory | Files without a directory | `confirm_writes` | `rmdir-with-omission` |
 | Recovery of a transaction, from decisions that a scan loaded | Half of a rename aborted | `confirm_writes` | `transaction-recovery-with-omission` |
 | The sweep of chunks. Its lookup passes a key filter that a scan built | Content replaced by zeros | `confirm_writes` | `chunk-sweep-with-omission` |
@@ -40,12 +42,17 @@ The runs alternated on one busy host, without client load. The cost under load w
 
 The first version hashed a newly written blob as a removal, which the scenarios above missed, because none wrote during its move. A unit test found it.
 
+The first version also let a move of an earlier release finish unverified. With one flipped bit and an upgrade in the middle of a drain,
+that lost 1,241 of 40,000 files. With the cancellation, none was lost. It costs one repeated copy.
+
+The lookup for each write is outside the read sets, so `ReadSetCheck` accepts it during a move, for written keys of slots only.
+If that key is not cached, the lookup blocks the event loop.
+
 An inconsistent segment is kept, and does not stop its member. If the counter were wrong by a bug, all three members would stop.
 
 ## What remains
 
 - A leader with a faulty scan can return an incomplete listing. A program may act on it.
-- A move does not verify retry records, since an import merges them. If one is omitted, a repeated request can run twice.
 - A member that was rebuilt from the faulty one can confirm its writes while the third is down. Refusing that would stop moves and `rmdir` in such a set.
 - If an omission persists and a rebuild has copied it, the set's state is disputed, and it serves nothing. The complete member keeps its data.
-- A move that began under an earlier disk format finishes without a checksum.
+- A move that an earlier release has already handed off finishes without a checksum.

@@ -35,8 +35,14 @@ Result<std::optional<std::string_view>> MemoryStore::find(std::string_view key) 
 Status MemoryStore::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
   SHOAL_TRY(count_read());
   if (begin < end) read_log_.ranges.push_back({std::string(begin), std::string(end)});
+  const auto visit_record = [&](const std::string& key, std::string_view value) {
+    const auto scanned = scanned_values_.find(key);
+    if (scanned == scanned_values_.end()) return visitor(key, value);
+    return !scanned->second || visitor(key, *scanned->second);
+  };
   auto record = records_.lower_bound(begin);
-  while (record != records_.end() && record->first < end && visitor(record->first, record->second)) ++record;
+  while (record != records_.end() && record->first < end && visit_record(record->first, record->second))
+    ++record;
   return {};
 }
 

@@ -24,6 +24,10 @@ class MemoryStore final : public Store {
   void clear_read_log() { read_log_ = {}; }
   // The store stops at the first read after `read_count` further ones.
   void fail_after_reads(std::size_t read_count) { remaining_read_count_ = read_count; }
+  // Makes scans, but not lookups, return `value` for the existing `key`. Without a value, they omit it.
+  void set_scanned_value(std::string key, std::optional<std::string> value) {
+    scanned_values_[std::move(key)] = std::move(value);
+  }
 
   // Sets the payloads of the entry that is applied next.
   void set_payloads(std::vector<Bytes> payloads);
@@ -49,6 +53,7 @@ class MemoryStore final : public Store {
   Status count_read();
 
   RecordMap records_;
+  std::map<std::string, std::optional<std::string>> scanned_values_;
   ReadLog read_log_;
   std::size_t remaining_read_count_ = SIZE_MAX;
   bool has_failed_ = false;

@@ -58,10 +58,10 @@ class ReadSetCheck {
            (store_.has_failed() || store_.get_records().contains(key));
   }
 
-  // The MoveChecksum looks up each written key. A read set cannot name the new ones.
+  // The MoveChecksum looks up each written key of a slot. A read set cannot name the new ones.
   [[nodiscard]] bool is_written_during_move(const std::string& key) const {
     return store_.get_records().contains(make_key(Table::kMoveChecksum)) &&
-           store_.get_read_log().written_keys.contains(key);
+           find_record_slot(key, std::nullopt) && store_.get_read_log().written_keys.contains(key);
   }
 
   MemoryStore& store_;

@@ -169,6 +169,10 @@ Task<> MoveSender::run_outgoing_moves() {
     const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
     const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
     if (!is_copying || is_paused() || !transfer_.last_batch_status) remove_client_limits();
+    if (is_copying && !context_.moves.get_checksum()) {
+      cancel_unverified_move(
+          make_error(ErrorCode::kConflict, "it began before the upgrade, so its copy cannot be verified"));
+    }
     const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
     if (!outgoing || (is_paused() && is_copying && !must_cancel)) {
       transfer_.last_batch_status = {};
@@ -220,7 +224,10 @@ Task<Status> MoveSender::extend_checksum() {
 
 void MoveSender::handle_failed_verification(Error error) {
   context_.log.report_inconsistency(error);
-  if (!is_in_phase(pb::MOVE_PHASE_COPYING)) return;
+  if (is_in_phase(pb::MOVE_PHASE_COPYING)) cancel_unverified_move(std::move(error));
+}
+
+void MoveSender::cancel_unverified_move(Error error) {
   const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
   failed_verification_ = {epoch, std::move(error)};
   min_copying_epoch_ = std::max(min_copying_epoch_, epoch + 1);

@@ -63,6 +63,8 @@ class MoveSender {
   Task<Status> extend_checksum();
   // Cancels the move if it is still copying. Otherwise the copy is repeated.
   void handle_failed_verification(Error error);
+  // Makes run_outgoing_moves cancel the outgoing move. The status shows `error` as the reason.
+  void cancel_unverified_move(Error error);
   // `batch_change_id` was the last change id when the last batch was built.
   Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);
   // Ends the limits on mutations and leases that lead up to a handoff.

@@ -15,8 +15,24 @@ void ChangeLoggingStore::log_change(std::string_view key, std::optional<std::str
   const std::optional<Slot> slot = find_record_slot(key, value);
   if (!slot || !logged_slots_.contains(*slot)) return;
   checksum_.record_write(key, value);
+  append_key(key);
+  save_last_change_id();
+}
+
+void ChangeLoggingStore::append_key(std::string_view key) {
   store_.put(make_key(Table::kChangeLog, ++last_change_id_), key);
+}
+
+void ChangeLoggingStore::save_last_change_id() {
   store_.put(make_key(Table::kChangeLog), encode_integer(last_change_id_));
+}
+
+Status ChangeLoggingStore::extend_checksum(const SlotSet& slots) {
+  SHOAL_ASSIGN(const std::vector<std::string> retry_keys, checksum_.add_next_page(slots));
+  for (const std::string& key : retry_keys) append_key(key);
+  // Written with every page, so that the confirmation of the last page covers the number of retry records.
+  save_last_change_id();
+  return {};
 }
 
 void ChangeLoggingStore::put(std::string_view key, std::string_view value) {

@@ -24,6 +24,8 @@ class ChangeLoggingStore final : public ForwardingStore {
   Store& get_unlogged_store() { return store_; }
   // It follows the logged writes.
   MoveChecksum& get_checksum() { return checksum_; }
+  // Adds one page of `slots` to the checksum. That omits retry records, so they are logged as changes.
+  Status extend_checksum(const SlotSet& slots);
 
   void put(std::string_view key, std::string_view value) override;
   void put_blob(std::string_view key, std::size_t payload_index) override;
@@ -31,6 +33,8 @@ class ChangeLoggingStore final : public ForwardingStore {
 
  private:
   void log_change(std::string_view key, std::optional<std::string_view> value);
+  void append_key(std::string_view key);
+  void save_last_change_id();
 
   SlotSet logged_slots_;
   MoveChecksum checksum_{store_};

@@ -33,10 +33,12 @@ void MoveChecksum::remove() {
   if (std::exchange(state_, std::nullopt)) store_.remove(make_key(Table::kMoveChecksum));
 }
 
-Status MoveChecksum::add_next_page(const SlotSet& slots) {
-  if (!state_) return {};
+Result<std::vector<std::string>> MoveChecksum::add_next_page(const SlotSet& slots) {
+  std::vector<std::string> retry_keys;
+  if (!state_) return retry_keys;
   if (!state_->is_complete()) {
-    const auto add_record = [this](std::string_view key, std::string_view value) {
+    const auto add_record = [&](std::string_view key, std::string_view value) {
+      if (get_table(key) == Table::kRetry) retry_keys.emplace_back(key);
       state_->set_value(state_->value() + hash_moved_record(key, value));
       return true;
     };
@@ -46,7 +48,7 @@ Status MoveChecksum::add_next_page(const SlotSet& slots) {
     state_->set_is_complete(!cursor);
   }
   save();
-  return {};
+  return retry_keys;
 }
 
 void MoveChecksum::record_write(std::string_view key, std::optional<std::string_view> value) {

@@ -23,8 +23,8 @@ class MoveChecksum {
   void start();
   void remove();
   // Adds one page of the records of `slots`. It writes the state even if that is complete, so that
-  // ReplicatedLog::confirm_writes covers it.
-  Status add_next_page(const SlotSet& slots);
+  // ReplicatedLog::confirm_writes covers it. Returns the keys of the page's retry records.
+  Result<std::vector<std::string>> add_next_page(const SlotSet& slots);
   // Call before each write to those slots. `value` is absent for a removal.
   void record_write(std::string_view key, std::optional<std::string_view> value);
 

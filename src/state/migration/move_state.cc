@@ -115,7 +115,7 @@ Status MoveState::begin(const pb::Move& move) {
 Status MoveState::advance(const pb::AdvanceMove& request) {
   if (!outgoing_ || outgoing_->move().epoch() != request.epoch()) return {};
   const pb::Move& move = outgoing_->move();
-  if (request.extends_checksum()) return store_.get_checksum().add_next_page(SlotSet(move.slots()));
+  if (request.extends_checksum()) return store_.extend_checksum(SlotSet(move.slots()));
   if (outgoing_->phase() >= pb::MOVE_PHASE_TRANSFERRED) {
     if (request.phase() == outgoing_->phase()) SHOAL_TRY(purge_batch());
   } else if (request.phase() == pb::MOVE_PHASE_CANCELLED) {

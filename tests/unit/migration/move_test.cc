@@ -186,6 +186,18 @@ TEST(Move, IncompleteCopyIsRepeatedAfterTheHandoff) {
   EXPECT_EQ(move.destination.read_first_chunk(inode_id), "content");
 }
 
+TEST(Move, RetryRecordArrivesAlthoughTheScanOfTheExportOmitsIt) {
+  TestMove move;
+  const pb::SetRequest request = parse_request("retry_id { session_id: 7 sequence: 1 }");
+  pb::Outcome outcome;
+  ASSERT_TRUE(run_once(move.source.get_state(), request, outcome, [] { return Status(); }));
+  move.begin();
+  move.extend_checksum();
+  move.source.get_store().set_scanned_value(make_retry_key(7, 0), std::nullopt);
+  move.finish();
+  EXPECT_TRUE(*has_run(move.destination.get_state(), request));
+}
+
 TEST(Move, GapInTheChangeLogFailsTheExport) {
   TestMove move;
   move.begin();

@@ -47,6 +47,20 @@ TEST_F(WideningTest, CommandsOfAnAbortedAttemptDoNotAffectTheNext) {
   EXPECT_EQ(set_.call("list_narrow_directory: 1").get_code(), ErrorCode::kDirectoryIsWide);
 }
 
+TEST_F(WideningTest, StaleValueInAScanFailsTheExport) {
+  ASSERT_EQ(set_.call(make_create_request("file", 1)).get_code(), ErrorCode::kOk);
+  apply_command("begin_widening: 1");
+  pb::SetRequest request = parse_request("fetch_directory { directory_id: 1 }");
+  *request.mutable_fetch_directory()->mutable_entry_slots() = kAllSlots.to_slot_list();
+  ASSERT_EQ(set_.call(request, {}, Role::kServer).response.entries_size(), 1);
+  pb::Entry stale_entry;
+  stale_entry.set_inode_id(99);
+  set_.get_store().set_scanned_value(
+      make_entry_key(Table::kNarrowEntry, {kRootInodeId, hash_name(kRootInodeId, "file"), "file"}),
+      stale_entry.SerializeAsString());
+  EXPECT_EQ(set_.call(request, {}, Role::kServer).get_code(), ErrorCode::kCorruption);
+}
+
 // A failed index read looks like a missing record.
 TEST_F(WideningTest, RemovalOfADirectoryThatCannotBeReadIsBlocked) {
   apply_command("begin_widening: 1");
