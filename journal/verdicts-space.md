@@ -33,5 +33,6 @@ Each test under "Fixed" fails on 69df01d7. `space-admission.md` has the design.
 | The refusal of a sparse file's lease | Readers and overwrites, against 69df01d7 | A regression, now fixed (`caches/full-set-fails-readers-of-sparse-file`) |
 | The refusal fence | Four leaders killed during 18,000 renames and links and their unlinks, of which only 5 were refused | No difference from the calls' results (`storage/failover-repeats-change-on-full-set`) |
 | A dead member returns during writeback | A rebuild of 1 s, and one slowed to over 20 s | The second lost stores, and is fixed |
+| One follower's disk is filled | `storage/safe-to-stop-counts-stalled-member` | A regression: `chmod` gave `ENOSPC`. Such a follower no longer limits records. Always taking the majority's free space was rejected, since rewrites could then fill a smaller member |
 | Access times | Reads of 1,300 files with 50 KB attributes, without space to compact the index | The set kept working. Their entries were completions, and are now rewrites |
 | The four changed tests of `space-admission.md` | Compared with their earlier versions | As strict. The added load had hidden the regression above |

@@ -236,12 +236,25 @@ StorageSpace Replica::get_space() const {
   std::int64_t compacted_usable_bytes =
       space.usable_bytes + static_cast<std::int64_t>(space.compactable_bytes);
   space.leader_usable_bytes = compacted_usable_bytes;
+  // Admission leaves more than 1/4 of the reserve free, so other data has filled the disk of a follower with
+  // less. While the others outnumber such members, they count as failed, and do not stop changes of records.
+  std::uint64_t min_free_bytes = space.free_bytes;
+  int exhausted_count = 0;
+  int working_count = 1;
   for (const auto& [member_id, member] : node_->leader->get_quorum().get_members()) {
     const auto& reported = member.contact.space;
     if (!member.is_voter || !member.is_alive() || reported.total_bytes() == 0) continue;
     space.total_bytes = std::min(space.total_bytes, reported.total_bytes());
     space.available_bytes = std::min(space.available_bytes, reported.available_bytes());
-    space.free_bytes = std::min(space.free_bytes, reported.free_bytes());
+    min_free_bytes = std::min(min_free_bytes, reported.free_bytes());
+    const std::int64_t reserve_bytes =
+        static_cast<std::int64_t>(reported.available_bytes()) - reported.usable_bytes();
+    if (static_cast<std::int64_t>(reported.free_bytes()) < reserve_bytes / 4) {
+      ++exhausted_count;
+    } else {
+      ++working_count;
+      space.free_bytes = std::min(space.free_bytes, reported.free_bytes());
+    }
     space.usable_bytes = std::min(space.usable_bytes, reported.usable_bytes());
     space.writable_bytes = std::min(space.writable_bytes, reported.writable_bytes());
     space.is_out_of_space |= member.contact.is_out_of_space;
@@ -250,6 +263,7 @@ StorageSpace Replica::get_space() const {
         std::min(compacted_usable_bytes,
                  reported.usable_bytes() + static_cast<std::int64_t>(reported.compactable_bytes()));
   }
+  if (working_count <= exhausted_count) space.free_bytes = min_free_bytes;
   space.compactable_bytes = static_cast<std::uint64_t>(compacted_usable_bytes - space.usable_bytes);
   return space;
 }
