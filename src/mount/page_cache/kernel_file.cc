@@ -19,7 +19,6 @@ PageRange get_padding(std::uint64_t size) {
 
 KernelFile::KernelFile(const KernelAccess& kernel, InodeId inode_id)
     : kernel_(kernel),
-      inode_id_(inode_id),
       pages_(kernel.loop, kernel.caller, inode_id),
       watchdog_entry_(kernel.watchdog.add_entry(inode_id)) {
   watchdog_entry_->inode_id = inode_id;

@@ -49,7 +49,6 @@ class KernelFile {
 
  private:
   KernelAccess kernel_;
-  InodeId inode_id_;
   NodePages pages_;
   std::shared_ptr<WatchdogEntry> watchdog_entry_;  // Null once the file is closed.
   MonotonicTime expiry_time_ = MonotonicTime::max();
