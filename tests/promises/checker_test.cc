@@ -90,11 +90,14 @@ TEST(VersionCheckTest, AcceptsEitherVersionDuringAnUpdate) {
               IsEmpty());
 }
 
-TEST(VersionCheckTest, RequiresACachedReadToSeeOnlyTheUpdatesThatHaveReturned) {
+TEST(VersionCheckTest, RequiresACachedReadToSeeWhatAnEarlierCallHasSeen) {
   const Call earlier_read = make_observation(40, 41, {{2}});
+  const Call torn_read = make_observation(42, 43, {}, CallKind::kCachedObservation);
+  EXPECT_THAT(check_after_updates({torn_read}), IsEmpty());
+  EXPECT_THAT(check_after_updates({earlier_read, torn_read}), ElementsAre("invalid-state"));
   EXPECT_THAT(
       check_after_updates({earlier_read, make_observation(42, 43, {{1}}, CallKind::kCachedObservation)}),
-      IsEmpty());
+      ElementsAre("version-regression"));
   EXPECT_THAT(
       check_after_updates({earlier_read, make_observation(61, 62, {{1}}, CallKind::kCachedObservation)}),
       ElementsAre("stale-or-lost"));

@@ -317,7 +317,9 @@ class CachedObject final : public Base {
     auto probe = this->get_probe();
     if (client.is_mount() && generate_random(3) == 0) {
       options.access_method = AccessMethod::kSendfile;
-      probe.kind = CallKind::kNonAtomicObservation;
+      // The kernel's pages are removed before a commit, but its size changes only afterwards.
+      probe.kind = std::is_same_v<Base, OverwriteObject> ? CallKind::kCachedObservation
+                                                         : CallKind::kNonAtomicObservation;
     }
     this->observe_open_file(client, probe, this->get_max_size(), this->get_content_decoder(), options);
   }

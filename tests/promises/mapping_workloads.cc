@@ -23,12 +23,7 @@ class MappedWordObject final : public TestObject {
     // Only a descriptor with O_RDWR makes its mount take page leases.
     const bool is_writable = options_.access_method == AccessMethod::kMapping && generate_random(2) == 0;
     const AccessMethod method = generate_random(4) == 0 ? AccessMethod::kSystemCall : AccessMethod::kMapping;
-    // A write, unlike a store, removes other mounts' pages only before it returns.
-    Probe probe = get_probe();
-    if (client.is_mount() && method == AccessMethod::kMapping &&
-        options_.access_method != AccessMethod::kMapping)
-      probe.kind = CallKind::kCachedObservation;
-    observe_open_file(client, probe, sizeof(Word) - 1, decode_word,
+    observe_open_file(client, get_probe(), sizeof(Word) - 1, decode_word,
                       {.open_flags = is_writable ? O_RDWR : O_RDONLY,
                        .access_method = method,
                        .read_count = 1 + generate_random(50),

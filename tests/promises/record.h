@@ -38,8 +38,7 @@ enum class CallKind : std::uint8_t {
   kSync,                  // An fsync or close.
   kObservation,           // Its result matches exactly `versions`. None: a result that no version explains.
   kNonAtomicObservation,  // Likewise, but an overlapping update may cause any result.
-  kCachedObservation,     // As kObservation, but it may miss an update in progress that an earlier call has
-                          // seen.
+  kCachedObservation,     // Likewise, but only until an earlier call has seen that update.
   kClaim,              // Competes to create `path`; the losers get EEXIST. `version` identifies the claimant.
   kRemovalClaim,       // Likewise, to remove or use `path`; the losers get ENOENT, or ENOTEMPTY from rmdir.
   kClaimObservation,   // `versions` holds the claimant that won `path`, or nothing if none has.

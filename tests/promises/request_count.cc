@@ -36,9 +36,7 @@ void look_up_missing_names(const RecordingClient& client, const std::string& dir
   }
 }
 
-}  // namespace
-
-Status record_request_count(TestCluster& cluster, const RecordingClient& client,
+Result<Call> count_requests(TestCluster& cluster, const RecordingClient& client,
                             const std::string& directory) {
   look_up_missing_names(client, directory);  // Finds the leaders, and obtains the path leases.
   Call call{.kind = CallKind::kRequestCount,
@@ -61,8 +59,28 @@ Status record_request_count(TestCluster& cluster, const RecordingClient& client,
   }
   call.end_time = get_record_time();
   call.versions = {{static_cast<Version>(request_count)}};
-  client.record_call(std::move(call));
-  return {};
+  return call;
+}
+
+}  // namespace
+
+// The counters include the requests of moves, which the controller can start at any time to even out bytes.
+// The start of a move raises config_version.
+Status record_request_count(TestCluster& cluster, const RecordingClient& client,
+                            const std::string& directory) {
+  const Duration deadline = get_record_time() + kCommandTimeout;
+  while (get_record_time() < deadline) {
+    SHOAL_TRY(cluster.run_admin_command({"rebalance", "wait"}));
+    SHOAL_ASSIGN(const nlohmann::json initial_status, cluster.get_status());
+    SHOAL_ASSIGN(Call call, count_requests(cluster, client, directory));
+    SHOAL_ASSIGN(const nlohmann::json final_status, cluster.get_status());
+    if (!initial_status.at("balanced") ||
+        initial_status.at("config_version") != final_status.at("config_version"))
+      continue;
+    client.record_call(std::move(call));
+    return {};
+  }
+  return make_error(ErrorCode::kTimeout, "a move overlapped every request count: directory={}", directory);
 }
 
 }  // namespace shoal::promises

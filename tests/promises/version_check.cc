@@ -74,6 +74,8 @@ class VersionCheck {
     const Call* last_update = next_update == updates_.begin() ? nullptr : *std::prev(next_update);
     const Version upper_bound = last_update == nullptr ? 0 : last_update->version;
     if (call.kind == CallKind::kNonAtomicObservation && acknowledged_.get_version() != upper_bound) return;
+    const Version required_version = std::max(acknowledged_.get_version(), observed_.get_version());
+    if (call.kind == CallKind::kCachedObservation && required_version != upper_bound) return;
 
     const auto find_version = [&](Version lower_bound) {
       const std::optional<Version> version = find_least_version(call.versions, lower_bound);
@@ -86,8 +88,7 @@ class VersionCheck {
                              {&call}});
       if (related_call != nullptr) violations_.back().evidence.push_back(related_call);
     };
-    const Version observed_version = call.kind == CallKind::kCachedObservation ? 0 : observed_.get_version();
-    if (const auto version = find_version(std::max(acknowledged_.get_version(), observed_version))) {
+    if (const auto version = find_version(required_version)) {
       observed_.add_call(call, std::min(*version, max_stable_version_));
       if (call.versions == VersionSet{{*version}}) check_unsynced_writes(call, *version);
     } else if (call.versions.empty()) {
