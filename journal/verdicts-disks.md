@@ -35,3 +35,4 @@ A hypervisor's generation id could tell 3 from 4 only where the hypervisor provi
 | The checksum migration | Upgraded 130,000 files (a 64 MiB index) that 69df01d7 wrote until it was killed. Once with 20 restarts, a rebuild, a move and `fsck`, and once with 22 of 358 MiB available, both under writes | Every file was intact, and no call failed. The index peaked at 2.25 times its size. On the nearly full set the migration paused until files were removed |
 | Repeated confirmations | Twice 12 power losses under renames, with a rack absent, during an expansion and a drain | No loss, no reused inode number, and `fsck` was clean |
 | Saving on a full disk | Kept the returning member's disk full for 15 s | It stays out of the set, logs the cause, and saves once there is space |
+| The tests fail without their fixes | Disabled the saving, the id skip, the report of torn frames, the checksum quorum, the consent, the precedence of a server's answer, the record check and the repetition of a racing read | A test failed for each, but for the last only in 1 of 2 runs. `StepBetweenTheCursorAndTheReadChangesNoValue` now forces that race |

@@ -91,6 +91,51 @@ TEST_F(ChecksumMigrationTest, DamagedRecordStopsTheEngineAfterTheMigration) {
   EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
 }
 
+// Calls `before_next_read` once, at the start of a get or a scan.
+class InterceptedIndex final : public Index {
+ public:
+  explicit InterceptedIndex(std::shared_ptr<Index> index) : index_(std::move(index)) {}
+
+  Result<std::optional<std::string>> get(std::string_view key) override { return start_read().get(key); }
+  Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
+    return start_read().scan(begin, end, visitor);
+  }
+  Result<std::optional<std::string>> get_cached(std::string_view key) override { return get(key); }
+  Status write(std::span<const IndexWrite> batch) override { return index_->write(batch); }
+  std::shared_ptr<IndexReader> create_snapshot() override { return index_->create_snapshot(); }
+  [[nodiscard]] std::uint64_t get_miss_count() const override { return index_->get_miss_count(); }
+  Status flush() override { return index_->flush(); }
+  [[nodiscard]] std::uint64_t estimate_live_bytes() const override { return index_->estimate_live_bytes(); }
+  Result<IndexSize> measure_size() override { return index_->measure_size(); }
+  Status start_tombstone_compaction() override { return index_->start_tombstone_compaction(); }
+  std::vector<std::string> list_files() override { return index_->list_files(); }
+  Result<std::uint64_t> verify_file(const std::string& path) override { return index_->verify_file(path); }
+
+  std::function<void()> before_next_read;
+
+ private:
+  Index& start_read() {
+    if (before_next_read) std::exchange(before_next_read, nullptr)();
+    return *index_;
+  }
+
+  std::shared_ptr<Index> index_;
+};
+
+TEST(MigratingIndexTest, StepBetweenTheCursorAndTheReadChangesNoValue) {
+  const KeyValues values{{"a", "1"}, {"b", "2"}, {"c", "3"}};
+  const TemporaryDirectory directory;
+  const auto factory = create_rocksdb_index_factory(directory.get_path(), 16 * kMiB);
+  const auto stored = std::make_shared<InterceptedIndex>(*factory->open_index("index"));
+  write_without_checksums(*stored, values);
+  const std::shared_ptr<MigratingIndex> index = *MigratingIndex::open(stored);
+  const auto migrate_record = [&] { EXPECT_TRUE(to_status(index->migrate_batch(1))); };
+  stored->before_next_read = migrate_record;
+  EXPECT_EQ(*create_verifying_reader(index)->get("a"), "1");
+  stored->before_next_read = migrate_record;
+  EXPECT_EQ(read_values(index), values);
+}
+
 TEST(MigratingIndexTest, ReadsThatRaceWithStepsGiveEveryValue) {
   constexpr int kKeyCount = 300;
   KeyValues values;
