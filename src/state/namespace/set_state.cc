@@ -16,6 +16,10 @@ namespace {
 // A follower keeps directory changes this long, to report them if its leader fails.
 constexpr Timestamp kHintRetentionNs = Duration(10s).count();
 
+void start_import_tracking(pb::SetIdentity& identity) {
+  if (!identity.has_last_imported_at()) identity.set_last_imported_at(identity.last_acquired_at());
+}
+
 }  // namespace
 
 SetState::SetState(SetId set_id, Store& backing_store)
@@ -204,12 +208,16 @@ Status SetState::change_owner(const SlotSet& slots, SetId owner_id, std::uint64_
   SlotSet imported_slots(identity_.slots_imported_after_revival());
   imported_slots.add(slots);
   *identity_.mutable_slots_imported_after_revival() = imported_slots.to_slot_list();
-  return adopt_owner(slots, owner_id, epoch);
+  start_import_tracking(identity_);
+  return save_owner(slots, owner_id, epoch);
 }
 
 Status SetState::adopt_owner(const SlotSet& slots, SetId owner_id, std::uint64_t epoch) {
-  if (owner_id == set_id_ && !identity_.has_last_imported_at())
-    identity_.set_last_imported_at(identity_.last_acquired_at());
+  if (owner_id == set_id_) {
+    start_import_tracking(identity_);
+    // The records of a missed move can have any age.
+    if (identity_.has_lost_after()) identity_.set_lost_after(0);
+  }
   return save_owner(slots, owner_id, epoch);
 }
 
