@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/cache/page_lease.h"
+#include "client/data/file_holes.h"
 #include "client/locks/lock_grant.h"
 #include "client/names/directory_moves.h"
 #include "protocol/file_lock_rules.h"
@@ -94,7 +95,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
       .gid = attributes.gid(),
       .link_count = attributes.link_count(),
       .size = attributes.size(),
-      .hole_size = attributes.has_writable_pages() ? 0 : attributes.size() - get_stored_size(attributes),
+      .hole_size = may_report_holes(attributes) ? attributes.size() - get_stored_size(attributes) : 0,
       .access_time = access_times.merge_access_time(attributes),
       .modification_time = attributes.modification_time(),
       .change_time = attributes.change_time(),

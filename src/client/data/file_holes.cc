@@ -84,8 +84,7 @@ Task<Result<std::uint64_t>> Client::seek_file(InodeId inode_id, std::uint64_t of
   SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await fetch_data_ranges(*session_, inode_id, offset, 1));
   const auto& ranges = response.data_ranges();
   const pb::Attributes& attributes = response.outcome().attributes();
-  // Any page may have stores that the block map lacks.
-  if (attributes.has_writable_pages() && offset < attributes.size())
+  if (!may_report_holes(attributes) && offset < attributes.size())
     co_return target == SeekTarget::kData ? offset : attributes.size();
   if (offset >= attributes.size() || (target == SeekTarget::kData && ranges.empty()))
     co_return ErrorCode::kOutOfRange;

@@ -7,6 +7,11 @@
 
 namespace shoal {
 
+// Any writable page may have stores that the block map lacks. A copy of a suspect file must read it, to fail.
+inline bool may_report_holes(const pb::Attributes& attributes) {
+  return !attributes.has_writable_pages() && !attributes.is_suspect();
+}
+
 // The response has the file's attributes, and the first `limit` data ranges from `offset` on.
 Task<Result<pb::SetResponse>> fetch_data_ranges(Session& session, InodeId inode_id, std::uint64_t offset,
                                                 std::uint32_t limit);

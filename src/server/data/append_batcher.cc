@@ -10,6 +10,7 @@
 #include "routing/chunk_content.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/retry_records.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal {
 namespace {
@@ -33,7 +34,7 @@ AppendBatcher::AppendBatcher(LeaderContext& context, MutationProposer& proposer,
       queues_(context, [this](RequestBatch batch) { return process_batch(std::move(batch)); }) {}
 
 std::optional<std::uint64_t> AppendBatcher::find_file_size(InodeId inode_id) {
-  const Result<pb::Inode> inode = get_regular_file(context_.state, inode_id);
+  const Result<pb::Inode> inode = get_writable_file(context_.state, inode_id);
   return inode ? std::optional(inode->attributes().size()) : std::nullopt;
 }
 

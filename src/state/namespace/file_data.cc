@@ -131,7 +131,7 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
 
 Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t payload_size,
                    pb::Outcome& outcome) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  SHOAL_ASSIGN(pb::Inode inode, get_writable_file(state, request.inode_id()));
   const pb::Attributes& attributes = inode.attributes();
   if (request.has_data_epoch() && request.data_epoch() != attributes.stripes().data_epoch() &&
       is_enforced(SafetyRule::kCheckDataEpoch)) {
@@ -143,7 +143,7 @@ Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t
 
 Status publish_append(SetState& state, const pb::Append& request, const pb::StagedAppend& staged,
                       std::uint32_t payload_size, pb::Outcome& outcome) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  SHOAL_ASSIGN(pb::Inode inode, get_writable_file(state, request.inode_id()));
   const pb::Attributes& attributes = inode.attributes();
   if ((attributes.stripes().data_epoch() != staged.data_epoch() || attributes.size() != staged.offset()) &&
       is_enforced(SafetyRule::kCheckStagedAppend)) {
@@ -162,7 +162,7 @@ Status publish_append(SetState& state, const pb::Append& request, const pb::Stag
 
 Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t payload_size,
                       pb::Outcome& outcome) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  SHOAL_ASSIGN(pb::Inode inode, get_writable_file(state, request.inode_id()));
   pb::Attributes& attributes = *inode.mutable_attributes();
   if (request.has_expected_size() && request.expected_size() != attributes.size()) return ErrorCode::kBusy;
   const std::uint64_t end = attributes.size() + request.length();

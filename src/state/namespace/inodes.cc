@@ -197,7 +197,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
   if (request.has_gid()) attributes.set_gid(request.gid());
   if (request.has_size()) SHOAL_TRY(resize_file(state, inode, request.size()));
   if (request.has_mark_suspect()) SHOAL_TRY(mark_suspect(state, inode, request.mark_suspect()));
-  if (request.accepts_content()) SHOAL_TRY(accept_content(state, inode));
+  if (request.accepts_content()) accept_content(inode);
   set_times(state, attributes, request);
   put_inode(state, inode);
   *outcome.mutable_attributes() = std::move(attributes);

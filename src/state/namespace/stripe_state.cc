@@ -116,13 +116,12 @@ Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64
 Status mark_suspect(SetState& state, pb::Inode& inode, const pb::MarkSuspect& request) {
   pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_is_suspect(true);
-  // The kernel reads no empty file, and copying programs read no holes.
+  SHOAL_TRY(create_block_map(state, attributes));
+  // The kernel reads no empty file.
   if (attributes.size() == 0) {
     attributes.set_size(1);
     inode.set_has_placeholder_byte(true);
   }
-  SHOAL_TRY(create_block_map(state, attributes));
-  SHOAL_TRY(add_blocks(state, attributes, 0, 1));
   if (!attributes.has_stripes() && request.chunk_count() == 0) return {};
   add_reservation(attributes, {1, request.chunk_count()});
   // The clock has risen with each change of the epoch, so it exceeds every epoch of a lost history.
@@ -131,15 +130,17 @@ Status mark_suspect(SetState& state, pb::Inode& inode, const pb::MarkSuspect& re
   return truncate_stripes(state, attributes, attributes.size());
 }
 
-Status accept_content(SetState& state, pb::Inode& inode) {
-  pb::Attributes& attributes = *inode.mutable_attributes();
-  const bool is_empty =
-      inode.has_placeholder_byte() && attributes.size() == 1 && inode.first_chunk().extents().empty();
-  attributes.clear_is_suspect();
+void accept_content(pb::Inode& inode) {
+  if (inode.has_placeholder_byte()) inode.mutable_attributes()->set_size(0);
+  inode.mutable_attributes()->clear_is_suspect();
   inode.clear_has_placeholder_byte();
-  if (!is_empty) return {};
-  attributes.set_size(0);
-  return remove_blocks(state, attributes, 0, kMaxFileSize);
+}
+
+Result<pb::Inode> get_writable_file(SetState& state, InodeId inode_id) {
+  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, inode_id));
+  if (!inode.has_placeholder_byte()) return inode;
+  return make_error(ErrorCode::kIo,
+                    "empty inode {} may have lost data: truncate it, or run `shoal fsck --accept`", inode_id);
 }
 
 Status close_write(SetState& state, pb::Attributes& attributes) {
@@ -164,7 +165,7 @@ void set_append_pending(SetState& state, pb::Attributes& attributes, bool is_pen
 
 Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Outcome& outcome) {
   using Request = pb::ReserveChunks;
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.inode_id()));
+  SHOAL_ASSIGN(pb::Inode inode, get_writable_file(state, request.inode_id()));
   pb::Attributes& attributes = *inode.mutable_attributes();
   const pb::ByteRange& written = request.written_range();
   SHOAL_TRY(limit_range_count(state, inode, written.begin(), written.end()));

@@ -45,6 +45,9 @@ Result<bool> has_truncation_backlog(SetState& state, const pb::SetAttributes& re
 
 // Sets is_suspect. The chunks of a lost history then accept writes, and lose their bytes beyond the size.
 Status mark_suspect(SetState& state, pb::Inode& inode, const pb::MarkSuspect& request);
-Status accept_content(SetState& state, pb::Inode& inode);
+void accept_content(pb::Inode& inode);
+// As get_regular_file, but fails with kIo for Inode.has_placeholder_byte: a write would make that byte
+// content.
+Result<pb::Inode> get_writable_file(SetState& state, InodeId inode_id);
 
 }  // namespace shoal
