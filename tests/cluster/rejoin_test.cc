@@ -72,7 +72,8 @@ class RejoinTest : public ClusterFixture {
   }
 
   void expect_no_loss_after_rollback(bool is_store_down) {
-    ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", "3"}));
+    // The second set is the witness that lets the first serve without the store and a member.
+    ASSERT_NO_FATAL_FAILURE(start_with_files({"--servers", is_store_down ? "6" : "3"}));
     const std::vector<std::string> names = get_members(0);
     const fs::path copy_path = cluster.get_path() / "copy";
     cluster.signal_nodes({names[0]}, SIGSTOP);
@@ -80,8 +81,10 @@ class RejoinTest : public ClusterFixture {
     kill_node(names[1]);
     if (is_store_down) cluster.kill_nodes(config_servers);
     cluster.signal_nodes({names[0]}, SIGCONT);
-    directories["late"] = make_file_sizes("late", 20);
-    ASSERT_THAT(TestClient(cluster).publish_files("late", directories["late"]), IsOk());
+    // The directory is wide, so each set gets some of these.
+    FileSizes late_files = make_file_sizes("late", 40);
+    ASSERT_THAT(TestClient(cluster).publish_files("large", late_files), IsOk());
+    directories["large"].merge(late_files);
 
     kill_node(names[0]);
     kill_node(names[2]);

@@ -12,16 +12,20 @@ constexpr std::size_t kWitnessCountPerRound = 4;
 
 WitnessLease::WitnessLease(LeaderContext& context) : context_(context) { tasks_.spawn(renew_periodically()); }
 
-bool WitnessLease::has_confirmation(Duration max_age) const {
-  const MonotonicTime min_time = context_.loop.now() - max_age;
-  return context_.layout.get_confirmation_time(context_.state.get_incarnation().id()) > min_time ||
-         context_.log.get_unanimous_round_time() > min_time;
+MonotonicTime WitnessLease::get_confirmation_time() const {
+  return context_.layout.get_confirmation_time(context_.state.get_incarnation().id());
+}
+
+bool WitnessLease::is_valid() const {
+  if (finished_recovery_version_ > context_.state.get_incarnation().version()) return false;
+  const MonotonicTime min_time = context_.loop.now() - kWitnessLeaseTerm;
+  return get_confirmation_time() > min_time || context_.log.get_unanimous_round_time() > min_time;
 }
 
 Task<> WitnessLease::renew_periodically() {
   // Each set starts with its successors, which spreads the requests.
   for (std::size_t index = context_.state.get_set_id();; co_await sleep_for(context_.loop, kRoundPeriod)) {
-    if (has_confirmation(kRenewalAge)) continue;
+    if (get_confirmation_time() > context_.loop.now() - kRenewalAge) continue;
     if (last_witness_id_ != kNoSet) {
       tasks_.spawn(ask_witness(std::exchange(last_witness_id_, kNoSet)));
       continue;
@@ -39,14 +43,17 @@ Task<> WitnessLease::ask_witness(SetId set_id) {
   const SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
   pending_set_ids_.erase(set_id);
   const pb::SetDescription& witness = reply.response.description();
+  const pb::VolumeIncarnation& incarnation = witness.identity().incarnation();
+  if (!incarnation.is_fenced())
+    finished_recovery_version_ = std::max(finished_recovery_version_, incarnation.version());
   // A set without slots may have been removed, and no recovery would then fence it.
   if (!witness.has_unanimous_round_age_ms() ||
       std::ranges::count(witness.identity().assignments(), set_id, &pb::SlotAssignment::set_id) == 0) {
     co_return;
   }
   const Duration age = add_clock_error(witness.unanimous_round_age_ms() * 1ms);
-  if (witness.identity().incarnation().id() != context_.state.get_incarnation().id()) co_return;
-  context_.layout.record_confirmation(witness.identity().incarnation().id(), reply.send_time - age);
+  if (incarnation.id() != context_.state.get_incarnation().id()) co_return;
+  context_.layout.record_confirmation(incarnation.id(), reply.send_time - age);
   if (age < kRenewalAge) last_witness_id_ = set_id;
 }
 
