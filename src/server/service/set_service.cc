@@ -10,6 +10,7 @@
 #include "server/admission/reply_size.h"
 #include "server/admission/request_validation.h"
 #include "server/leases/deferred_renewal.h"
+#include "server/legacy/unrepaired_revival.h"
 #include "server/service/arena_message.h"
 #include "server/service/client_traffic_meter.h"
 #include "server/service/operation.h"
@@ -118,7 +119,7 @@ class ReplicaSetService final : public SetService {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
     SetStatistics statistics{
         .outgoing_move_epoch = outgoing ? outgoing->move().epoch() : 0,
-        .revival_count = machine_.get_state().get_counters().revival_count(),
+        .revival_count = count_revivals(machine_.get_state().get_counters(), layout_),
         .stale_layout_count = stale_layout_count_,
         .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
     for (const auto& [field_number, count] : request_counts_) {

@@ -144,10 +144,16 @@ Task<Status> accept_paths(const AdminContext& context, std::vector<std::string> 
   co_return {};
 }
 
-Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool repairs_names) {
+struct RepairOptions {
+  bool is_enabled = false;
+  bool is_forced = false;
+};
+
+Task<Status> check_volume(const AdminContext& context, FsckOptions options, RepairOptions repair) {
   options.settle_timeout = context.request_timeout;
   SHOAL_CO_ASSIGN(const pb::ClusterStatus status, co_await wait_for_recovery(context));
-  if (repairs_names) SHOAL_CO_TRY(co_await repair_volume(context, options, status.needs_recovery()));
+  if (repair.is_enabled)
+    SHOAL_CO_TRY(co_await repair_volume(context, options, repair.is_forced || status.needs_recovery()));
   bool is_first_fault = true;
   bool has_losses = false;
   options.consume_fault = [&](const Fault& fault) {
@@ -172,18 +178,22 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, bool
 
 void add_fsck_command(CLI::App& parent) {
   const auto options = std::make_shared<FsckOptions>();
-  const auto repairs_names = std::make_shared<bool>(false);
+  const auto repair = std::make_shared<RepairOptions>();
   const auto accepted_paths = std::make_shared<std::vector<std::string>>();
   CLI::App& command = add_admin_command(
       parent, "fsck", "Check every invariant and compare replicas; safe while the volume is in use",
       {"shoal fsck --config admin.toml", "shoal fsck --config admin.toml --scrub --require-all-replicas"},
-      [options, repairs_names, accepted_paths](const AdminContext& context) {
+      [options, repair, accepted_paths](const AdminContext& context) {
         if (!accepted_paths->empty()) return accept_paths(context, *accepted_paths);
-        return check_volume(context, *options, *repairs_names);
+        return check_volume(context, *options, *repair);
       },
       options->settle_timeout);
-  command.add_flag("--repair", *repairs_names,
+  command.add_flag("--repair", repair->is_enabled,
                    "If the volume needs a recovery, run one, which stops it and evicts all clients");
+  command
+      .add_flag("--force", repair->is_forced,
+                "Run the recovery even without a fault, for its check of all large files")
+      ->needs("--repair");
   command.add_flag("--scrub", options->scrub, "Also verify the checksums of all file data on every replica");
   command.add_flag("--require-all-replicas", options->require_all_replicas,
                    "Count a replica that is down or being rebuilt as a fault");

@@ -1,8 +1,11 @@
 """An earlier release revived a set from a member that missed appends. fsck must report their files after the upgrade.
 
 With --control, the tested build does the revival. The fixture is the output of a build of commit 7691dfe.
+With --repaired, a build of commit 69df01d7 has also run `fsck --repair` on it.
 """
-# Properties: seconds=5
+# Properties: seconds=5 variant=repaired
+import sys
+
 from harness import Cluster, require, run_test
 from harness.fixtures import start_from_fixture
 from harness.lost_appends import APPEND_SIZE, append_content, append_without_member, check_damage_report
@@ -19,9 +22,15 @@ def create_revived_volume(cluster):
 
 def check_fsck():
     cluster = Cluster(request_timeout="60s")
-    start_from_fixture(cluster, "earlier-revival", create_revived_volume)
+    fixture_name = "repaired-earlier-revival" if "--repaired" in sys.argv else "earlier-revival"
+    start_from_fixture(cluster, fixture_name, create_revived_volume)
     if cluster.connect_client().read_file("/later", APPEND_SIZE) != b"A" * APPEND_SIZE:
         return "the intact file from after the revival is unreadable"
+    if violation := check_damage_report(cluster):
+        return violation
+    # The accepted files are no fault, so only a forced recovery checks them again.
+    cluster.run_checked("fsck", "--repair")
+    cluster.run_admin("fsck", "--repair", "--force")
     return check_damage_report(cluster)
 
 
