@@ -60,8 +60,8 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   request.enable_abandonment();
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   accesses_.record_read(handle->node_id, info.flags);
-  const auto tracked_request =
-      handle->inode->releases.track_request(is_direct_io(info) ? 0 : info.fh, &request);
+  const auto tracked_request = handle->inode->releases.track_request(
+      is_direct_io(info) ? 0 : info.fh, &request, is_read_ahead({offset, offset + length}));
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info) && cache.allows_writable_mapping()) {
     if (!co_await sync_barrier_.try_arm(client_.get_router().get_request_timeout()))

@@ -17,6 +17,9 @@ struct KernelAccess {
 
 // Returns the kernel's pages that hold a range. They can be larger than those of a lease.
 PageRange get_kernel_pages(std::uint64_t offset, std::uint64_t length = kMaxFileSize);
+// For a READ into the page cache. False for one page, which a caller may be waiting for. The kernel repeats a
+// failed read-ahead page by page, so no caller sees its error.
+inline bool is_read_ahead(PageRange pages) { return pages != get_kernel_pages(pages.lower(), 1); }
 // Returns the bytes of the last page that lie beyond `size`.
 PageRange get_padding(std::uint64_t size);
 

@@ -14,7 +14,6 @@ constexpr Duration kRemovalCheckPeriod = 100ms;
 constexpr Duration kThreadStallTimeout = 5s;
 // The proof of a caller's effect can need the inode's lock, whose holder can wait for a page of the READ.
 constexpr Duration kPendingEffectTimeout = 1s;
-// The kernel repeats a failed read-ahead page by page, so its caller sees no error.
 constexpr Duration kReadAheadTimeout = 20ms;
 
 Task<> fail_during_thread_stall(EventLoop& loop, const KernelCaller& caller, Request& request) {
@@ -83,7 +82,7 @@ bool PageFiller::may_pad_pages(Fill& fill) {
 
 Task<Status> PageFiller::wait_until_padding_is_safe(Fill& fill) {
   Timer read_ahead_timeout(file_.loop);
-  if (fill.pages != get_kernel_pages(fill.pages.lower(), 1))
+  if (is_read_ahead(fill.pages))
     read_ahead_timeout.start(kReadAheadTimeout, [&fill] { fill.request.send_reply(fuse_reply_err, EBUSY); });
   const auto is_waiting = [&] {
     return !fill.request.is_answered() && !file_.kernel_file.has_size_expired() && !may_pad_pages(fill);

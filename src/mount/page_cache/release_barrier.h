@@ -22,8 +22,10 @@ class ReleaseBarrier {
   void remove_handle(std::uint64_t handle_id) { closed_handle_ids_.erase(handle_id); }
   // For a READ or WRITE of the page cache. Do not suspend between the result's destruction and the reply.
   // A `handle_id` of 0 delays nothing. `read` is null for a WRITE, and outlives the result.
-  [[nodiscard]] auto track_request(std::uint64_t handle_id, Request* read = nullptr) {
-    pending_requests_[++last_request_id_] = {.handle_id = handle_id, .read = read, .start_time = loop_.now()};
+  [[nodiscard]] auto track_request(std::uint64_t handle_id, Request* read = nullptr,
+                                   bool is_read_ahead = false) {
+    pending_requests_[++last_request_id_] = {
+        .handle_id = handle_id, .read = read, .start_time = loop_.now(), .is_read_ahead = is_read_ahead};
     return absl::Cleanup([this, request_id = last_request_id_] {
       pending_requests_.erase(request_id);
       request_finished_.notify_all();

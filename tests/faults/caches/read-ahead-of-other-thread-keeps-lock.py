@@ -1,6 +1,7 @@
 """A closed file keeps its lock while read-ahead that another thread has started waits for an unreachable set.
 
-With --control, there is no partition.
+With --control, there is no partition. With --hidden-caller, the mount may not trace that thread, and each read-ahead
+has two pages.
 """
 
 import fcntl
@@ -8,7 +9,7 @@ import os
 import subprocess
 import sys
 
-# Properties: seconds=20 timeout=170
+# Properties: seconds=20 timeout=170 variant=hidden-caller
 from harness import (
     IS_CONTROL,
     MIB,
@@ -20,6 +21,7 @@ from harness import (
     write_file,
 )
 
+IS_CALLER_HIDDEN = "--hidden-caller" in sys.argv
 HOLDER = """
 import concurrent.futures, fcntl, os, sys
 pool = concurrent.futures.ThreadPoolExecutor(1)
@@ -28,7 +30,7 @@ fcntl.flock(descriptor, fcntl.LOCK_SH)
 print(flush=True)
 input()
 for index in range(24):
-    pool.submit(os.posix_fadvise, descriptor, index << 20, 4096, os.POSIX_FADV_WILLNEED).result()
+    pool.submit(os.posix_fadvise, descriptor, index << 20, int(sys.argv[2]), os.POSIX_FADV_WILLNEED).result()
 os.close(descriptor)
 print(flush=True)
 sys.stdin.read()
@@ -37,11 +39,12 @@ sys.stdin.read()
 
 def check_promise():
     cluster = BridgedCluster(6)
-    isolated, healthy = cluster.mount_volume(), cluster.mount_volume()
+    prefix = ["setpriv", "--bounding-set", "-sys_ptrace"] if IS_CALLER_HIDDEN else []
+    isolated, healthy = cluster.mount_volume(prefix=prefix), cluster.mount_volume()
     path = make_directory_on_set(cluster, cluster.connect_client(), "directory", 1) + "/file"
     write_file(healthy + path, b"x" * 24 * MIB)
     require(cluster.locate_path(path)["inode"]["set_id"] == 1, f"the inode of {path} is not on set 1")
-    command = [sys.executable, "-c", HOLDER, isolated + path]
+    command = [sys.executable, "-c", HOLDER, isolated + path, str(8192 if IS_CALLER_HIDDEN else 4096)]
     holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     require(holder.stdout.readline(), f"the holder did not lock {path}")
     if not IS_CONTROL:
