@@ -20,6 +20,7 @@ a preempted caller for an asynchronous one, so the mount waits until the thread 
 **A wrong guess.** Each MiB of a stream now needs one chunk write instead of two, so it was expected to be faster. But the mount uses two more threads for it: one reads the caller's memory,
 and one raises the kernel's size. At a load average of 100, writes of 1 MiB from an unaligned buffer ran at 70, 75 and 73 MiB/s, against 96, 101 and 104 before. 4 KiB overwrites did not change.
 With the [rewritten size tracking](kernel-size.md) they ran at 79, 82 and 80 MiB/s, against 111, 98 and 120 for 69df01d7. No idle machine was measured.
+Three later alternating runs, at a load average of 65 to 105, showed no loss: 120, 121 and 107 MiB/s, against 113, 125 and 88 for 69df01d7. So both threads stay.
 
 ## Appends
 
@@ -34,5 +35,8 @@ An append whose request may be full, and that was not gathered, keeps a turn at 
 
 The next call can take the lock before the own thread. It then continues the turn, and fails with `EBUSY` if the file was truncated in between.
 
-**Open.** For an unidentified caller, any request of 256 bytes can be a part of a vectored call. A turn for each would end the batching of such callers' log appends,
+An asynchronous append queues all its requests, and then sleeps in `fuse_direct_IO`. If `wchan` shows that, the mount reads the queued requests, and so knows whether one follows.
+Before that rule, another mount's bytes were inside 60 of 60 AIO appends of 1,000 iovecs. A submitter that sleeps elsewhere, as in a page fault, takes a turn.
+
+**Open.** For another unidentified caller, any request of 256 bytes can be a part of a vectored call. A turn for each would end the batching of such callers' log appends,
 and give them that `EBUSY` beside `logrotate`. So only requests of over 1,020 KiB take one. Their overwrites take none, since a write has no condition that could detect a lost turn.

@@ -2,15 +2,16 @@
 
 | Known issue | Test | Verdict | Evidence |
 |---|---|---|---|
-| A load gives older bytes than a completed read | `load-is-older-than-completed-read`, `.mapped-reader` | Fixed. Open for the size | [page-permits.md](page-permits.md) |
-| A split write tears a chunk | `unaligned-buffer-tears-chunk` | Fixed. Open for two writes of which one is asynchronous or untraceable | [split-calls.md](split-calls.md) |
-| An append lands inside a long one | `large-appends-interleave.hidden-caller` | Fixed. Open for an unidentified vectored call | The same |
+| A load gives older bytes than a completed read | `load-is-older-than-completed-read`, `.mapped-reader` | Fixed. The old size is no bug for a load, and open for `sendfile` | [page-permits.md](page-permits.md) |
+| A split write tears a chunk | `unaligned-buffer-tears-chunk` | Fixed. Open for two writes of which one is asynchronous or untraceable, and no bug if they are asynchronous with `O_DIRECT` | [split-calls.md](split-calls.md) |
+| An append lands inside a long one | `large-appends-interleave.hidden-caller`, `asynchronous-appends-interleave` | Fixed. Open for a vectored call that is untraceable, or synchronous and not decoded | The same |
 | A split or cached read mixes two versions | `unaligned-buffer-tears-chunk.read`, `untraceable-read-mixes-two-writes` | No bug | ext4, below. P1 to P6 promise nothing about a read that overlaps a write |
 | A ring in the program's memory repeats a range | `unmapped-ring-loses-position` | A clear error, except with `O_DIRECT` | 69df01d7 read `a` twice |
 | `io_uring` does not advance the position | `io-uring-position-never-advances`, `io-uring-reads-quiet-file` | No fix is possible on a direct handle. Both tests get `EIO`. The silent cases are open | Below |
+| A plain call repeats the range of an `io_uring` call | `plain-call-repeats-io-uring-range` | A clear error | [The second review](#a-second-models-review) |
 | An untraceable `RWF_NOAPPEND` write appends | `untraceable-noappend-write-appends` | No fix is possible | Below |
-| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | No fix is possible in general | Below |
-| Read-ahead keeps a closed file's lock | `read-ahead-of-other-thread-keeps-lock` | Fixed. Open for a thread that stays busy or is untraceable | A thread with a synchronous READ sleeps only in `request_wait_answer`. If `wchan` names a function outside FUSE, the READ is read-ahead and can fail |
+| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | Open for a synchronous, traceable reader, as in both tests. No fix is possible for the others | Below |
+| Read-ahead keeps a closed file's lock | `read-ahead-of-other-thread-keeps-lock`, `.hidden-caller` | Fixed. Open for a single page of a thread that stays busy or is untraceable | A thread with a synchronous READ sleeps only in `request_wait_answer`. If `wchan` names a function outside FUSE, the READ is read-ahead and can fail |
 
 ## Reads beside a write on ext4
 
@@ -31,8 +32,7 @@ One process alternated two versions of a range for 1.5 s, and another read it wi
 A cached handle would advance it, but the mode is fixed at `open`, and cached handles split writes and can return padding.
 
 Failing every asynchronous repetition would also refuse explicit offsets, which three tests require. So that rule applies only where the entry cannot be read:
-the process has a ring that it has not mapped, and the range starts at a descriptor's position. An untraceable caller, a reused entry and a plain call afterwards stay silent.
-The last equals a call after `lseek`, which sends no request.
+the process has a ring that it has not mapped, and the range starts at a descriptor's position. An untraceable caller and a reused entry stay silent.
 
 ## `RWF_NOAPPEND`
 
@@ -48,3 +48,31 @@ or another file system still has the page pinned. A second `mmap` of a direct ha
 
 Searching `/proc` at each writeback could find the synchronous, traceable readers of the two tests. It costs about 16 µs for each thread of the host, for each page that moves,
 and still misses AIO, `io_uring` and RDMA. It was not built.
+
+## A second model's review
+
+A model that had not written the verdicts tried to refute them.
+
+| Claim | Attempt | Result |
+|---|---|---|
+| Mixed reads are no bug | On ext4, a `pread` of 1 MiB ran beside two `io_uring` writes of 512 iovecs | It stands: 110 of 600 reads were mixed, and 289 with `O_DIRECT`. The deleted test and the former `.read` were expected failures, so no passing check was lost |
+| Two split writes may mix | The same run, with a read after both writes | ext4 mixed 61 of 600 results with `O_DIRECT`, and none without. So the row stays |
+| No fix for the position | Looked for a reply or an `open` flag that advances it | It stands. But a plain call afterwards can be refused, at the price of refusing one after `lseek`. It now gives `EIO` |
+| The other silent `io_uring` cases | On paper: refuse each asynchronous repetition at the file position | Open. A server that reads a file from offset 0 for each request, or a database that rewrites page 0, would fail |
+| No fix for `RWF_NOAPPEND` | Read `fuse_write_flags`, and looked for one content that suits both histories | It stands. After the other append has returned offset 0, an append must give `bba`, and the write `ab` |
+| No fix for a direct read into a mapping | Followed both tests' removals. Each waits for the WRITE of the modified page, also the one that `mmap` starts | Refuted for these tests. The mount could delay that reply while `/proc` shows a read into the page, and `direct-read-ends-during-writeback` shows that the bytes are then saved. Scanning only the file's openers would be cheap, but misses their children. It is not built: the read can itself wait for that page, and a timeout would lose the bytes again. No request or `/proc` entry names the pages that AIO or RDMA has pinned |
+| The old size is used during a change | Read the statement of mmap(2) on resized files | No bug for a load: the effect on added or removed pages is unspecified, and P3 covers only calls that have returned. Open for `sendfile` |
+| An untraceable vectored append | On paper: a turn for each request of 256 bytes | Open. A new call and a continuation send equal requests, so ordinary log appends would get `EBUSY` beside a truncation |
+
+It found two regressions against 69df01d7.
+
+| Find | Cause | Test |
+|---|---|---|
+| `pread` gave `EIO` in 120 of 38,855 calls of a process with an unused, unmapped ring | A signal had made the caller runnable, so it counted as asynchronous after 200 µs. The guard now waits for it before it refuses | `unused-ring-fails-plain-read` |
+| An AIO append of one request gave `EBUSY` beside a truncation | It continued the turn of the previous call. An untraceable caller still does, which is a known issue | `asynchronous-appends-interleave.truncation` |
+
+**A failed first version.** To refuse a plain call, the guard read `/proc` at every transfer, and a cached read of 16 bytes took 18 µs instead of 9 to 11.
+It now does so for a handle's first transfer, and for all once a rewind has caused a search of the queues. That read takes 12 µs with and without the change.
+
+Four mounts then stored, wrote, loaded, read and called `sendfile` on two files for 45 s, while leaders were killed and leaders and mounts were paused.
+No result was older than a completed call, and the longest call took 3.6 s, beside a pause of 3.5 s. A run with `page_cache` on an emulated Linux 6.1 had no such result either.
