@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/runtime/async.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
