@@ -38,12 +38,17 @@ Each scenario of a new check loses data if its `SafetyRule` is disabled.
 
 It costs the source one commit for each 2,048 records, and one lookup for each write to a moving slot.
 Draining one of two sets that held 60,000 files of 1,000 bytes took 2.27, 1.87 and 2.05 s with 69df01d7, and 2.26, 1.90 and 1.84 s with the checksum.
-The runs alternated on one busy host, without client load. The cost under load was not measured.
+The runs alternated on one busy host, without client load.
+Beside eight closed-loop publishers and with 32,000 files on tmpfs, a drain took 1.16, 1.63 and 1.81 s with 69df01d7, and 1.53, 1.74 and 1.56 s with the checksum.
+The slowest publish, which bounds the pause of a handoff, took 40, 23 and 33 ms against 31, 22 and 41 ms.
 
 The first version hashed a newly written blob as a removal, which the scenarios above missed, because none wrote during its move. A unit test found it.
 
 The first version also let a move of an earlier release finish unverified. With one flipped bit and an upgrade in the middle of a drain,
 that lost 1,241 of 40,000 files. With the cancellation, none was lost. It costs one repeated copy.
+
+It also accepted any second voter. A lagging member that was rebuilt from the faulty leader, while the third was down, confirmed the incomplete checksum
+(`move-after-rebuild-with-omission`). Before the handoff, a move now needs two voters that are not unverified copies, or all voters.
 
 The lookup for each write is outside the read sets, so `ReadSetCheck` accepts it during a move, for written keys of slots only.
 If that key is not cached, the lookup blocks the event loop.
@@ -53,6 +58,7 @@ An inconsistent segment is kept, and does not stop its member. If the counter we
 ## What remains
 
 - A leader with a faulty scan can return an incomplete listing. A program may act on it.
-- A member that was rebuilt from the faulty one can confirm its writes while the third is down. Refusing that would stop moves and `rmdir` in such a set.
+- While the third member is down, one that was rebuilt from the faulty member can confirm an absence. Refusing that would stop `rmdir` and the recovery of transactions.
+- If the third member is then replaced, all three have the omission. A rebuild has no second replica to compare with, and no counter covers all records.
 - If an omission persists and a rebuild has copied it, the set's state is disputed, and it serves nothing. The complete member keeps its data.
 - A move that an earlier release has already handed off finishes without a checksum.

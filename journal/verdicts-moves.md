@@ -12,3 +12,15 @@ instead count as one slot, which is the worst case. A set whose unmeasured data 
 
 **A replaced test.** `degraded-destination-delays-move` required that the move finish with two members, which the design refuses.
 With the same fault and timeouts, it now requires readable files, the cause in the output of `rebalance wait`, and the end of the move after the restart.
+
+## A second model's attempts to refute these
+
+| Verdict | Attempt | Result |
+|---|---|---|
+| An unmeasured drain is refused | Drained a set that had lost its leader | Refuted: the set counted as empty. Fixed, with `drain-of-leaderless-set-is-unmeasured`. A set still counts as empty if the store's leader has never heard from any of its members |
+| A damaged table loses no file | Upgraded in the middle of such a drain | Refuted and fixed; see incomplete-scans.md |
+| A wait for a degraded destination is no bug | Compared it with the promises, and the replaced test with the original | Stands. The fault model states the wait, and no call fails. The new test keeps the original's control and its 20 s limit |
+| `rebalance wait` names the cause | Killed two members of the destination during a copy | It printed a growing ETA for over 16 s. A move now counts as blocked while one of its sets has no leader |
+| No verification fails without a fault | `moves-verify-under-mixed-load`, also with kills, pauses and erased disks; `rmdir` with one follower dead and one lagging | No mismatch, and every rebalance finished |
+
+Incomplete listings, and rebuilds from a faulty member while the third is down, are open. Both need a scan fault of which none is known.

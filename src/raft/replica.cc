@@ -148,8 +148,8 @@ Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
   return node_->comparison.compare_replicas(scrub);
 }
 
-Task<Status> Replica::confirm_writes(std::uint64_t previous_index) {
-  return raft::confirm_writes(*node_, previous_index);
+Task<Status> Replica::confirm_writes(std::uint64_t previous_index, WriteQuorum quorum) {
+  return raft::confirm_writes(*node_, previous_index, quorum);
 }
 
 void Replica::report_inconsistency(const Error& error) {

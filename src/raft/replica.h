@@ -104,7 +104,7 @@ class Replica final : public ReplicatedLog {
   void end_delegation() override;
   [[nodiscard]] bool has_diverged() const override;
   Task<Status> confirm_leadership() override;
-  Task<Status> confirm_writes(std::uint64_t previous_index) override;
+  Task<Status> confirm_writes(std::uint64_t previous_index, WriteQuorum quorum) override;
   void report_inconsistency(const Error& error) override;
   [[nodiscard]] std::uint64_t get_term() const override;
   std::uint64_t get_agreed_time_ns() override;

@@ -22,6 +22,13 @@ struct ClientTraffic {
   std::uint64_t reply_bytes = 0;      // Cumulative.
 };
 
+// Which voters, including the caller, must have made the same writes.
+enum class WriteQuorum : std::uint8_t {
+  kAnyTwo,
+  // Two that are not unverified copies, or all. It may be unavailable while one voter is down.
+  kIndependent,
+};
+
 // The replica calls these on the event loop, and never from inside a ReplicatedLog call.
 class StateMachine {
  public:
@@ -82,9 +89,9 @@ class ReplicatedLog {
   [[nodiscard]] virtual bool has_diverged() const = 0;
   // Returns once reading the Store is linearizable with respect to this call, or fails with kNotLeader.
   virtual Task<Status> confirm_leadership() = 0;
-  // Returns once another voter, if there is one, has applied the entries after `previous_index` that are
+  // Returns once a `quorum`, or the only voter, has applied the entries after `previous_index` that are
   // applied here, with the same writes. Otherwise fails with kUnavailable. It costs one round trip.
-  virtual Task<Status> confirm_writes(std::uint64_t previous_index) = 0;
+  virtual Task<Status> confirm_writes(std::uint64_t previous_index, WriteQuorum quorum) = 0;
   // Reports that reads of the Store contradict each other. A leader then compares the members' states.
   virtual void report_inconsistency(const Error& error) = 0;
 

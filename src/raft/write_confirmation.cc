@@ -11,7 +11,7 @@ constexpr Duration kCallTimeout = 3s;
 
 }  // namespace
 
-Task<Status> confirm_writes(Node& node, LogIndex previous_index) {
+Task<Status> confirm_writes(Node& node, LogIndex previous_index, WriteQuorum quorum) {
   std::vector<pb::RaftMember> other_voters;
   for (const pb::RaftMember& voter : node.memberships.get_latest().voters()) {
     if (voter.id() != node.get_id()) other_voters.push_back(voter);
@@ -27,18 +27,27 @@ Task<Status> confirm_writes(Node& node, LogIndex previous_index) {
 
   const Promise<bool> confirmation(node.loop);
   std::size_t pending_count = other_voters.size();
+  std::size_t equal_count = 0;
+  const auto is_eligible = [quorum](bool is_unverified_copy) {
+    return quorum == WriteQuorum::kAnyTwo || !is_unverified_copy;
+  };
+  int eligible_count = is_eligible(node.comparison.is_unverified_copy()) ? 1 : 0;
   const auto call_voter = [&](const pb::RaftMember& voter) -> Task<> {
     const Result<Packet> reply = co_await node.messenger.call(voter, Channel::kDefault, packet, kCallTimeout);
     const bool is_equal = reply && reply->envelope.has_write_checksum_reply() &&
                           reply->envelope.write_checksum_reply().value() == expected_checksum;
-    if (--pending_count == 0 || is_equal) confirmation.set_value(is_equal);
+    if (is_equal) ++equal_count;
+    if (is_equal && is_eligible(reply->envelope.write_checksum_reply().is_unverified_copy()))
+      ++eligible_count;
+    const bool has_quorum = eligible_count >= 2 || equal_count == other_voters.size();
+    if (--pending_count == 0 || has_quorum) confirmation.set_value(has_quorum);
   };
   TaskScope calls;
   for (const pb::RaftMember& voter : other_voters) calls.spawn(call_voter(voter));
   const bool is_confirmed = co_await confirmation.get_future();
   if (is_confirmed || !is_enforced(SafetyRule::kConfirmWrites)) co_return {};
   co_return make_error(ErrorCode::kUnavailable,
-                       "no other voter has confirmed the leader's writes: first_index={} last_index={}",
+                       "no independent voter has confirmed the leader's writes: first_index={} last_index={}",
                        previous_index + 1, request.last_index());
 }
 
@@ -57,6 +66,8 @@ Task<> serve_write_checksum(Node& node, wire::WriteChecksumRequest request, Repl
   Packet reply;
   if (value) {
     reply.envelope.mutable_write_checksum_reply()->set_value(*value);
+    reply.envelope.mutable_write_checksum_reply()->set_is_unverified_copy(
+        node.comparison.is_unverified_copy());
   } else {
     reply = make_failure(
         make_error(ErrorCode::kUnavailable, "no write checksum: last_index={}", request.last_index()));

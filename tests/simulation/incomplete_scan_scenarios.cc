@@ -174,6 +174,32 @@ void run_rebuild_with_omission(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A member is rebuilt from the faulty leader while the third is down, and so has the same checksum.
+void run_move_after_rebuild_with_omission(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 2, kNeverWideningThreshold);
+  options.storage.min_segment_bytes = options.storage.max_segment_bytes = 256 * kKiB;
+  options.storage.max_retained_log_bytes = 32 * kKiB;
+  options.spare_count = 0;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  const InodeId directory_id = test_bed.create_directory_on_set(kSetId).second;
+  Node& leader = restart_set(test_bed);
+  Cluster& cluster = test_bed.get_cluster();
+  NodeList followers = cluster.list_members(kSetId);
+  std::erase(followers, &leader);
+  Cluster::stop_node(*followers[0], [] {});
+  for (int index = 0; index < 8; ++index)
+    test_bed.create_file({directory_id, std::to_string(index)}, S_IFREG, std::string(256 * kKiB, 'x'));
+  simulation.run_for(kSettlingTime);
+  Cluster::stop_node(*followers[1], [] {});
+  simulation.run_for(kSettlingTime);
+  hide_keys(leader, make_key(Table::kNarrowEntry));
+  cluster.start_node(*followers[0]);
+  simulation.run_for(kSettlingTime);
+  expect_value(simulation.run_task(cluster.drain_set(kSetId)), "drain_set");
+  expect_true(wait_for_warning(test_bed, "no independent voter has confirmed"),
+              "a copy of the leader confirmed the checksum of a move");
+}
+
 ClusterOptions generate_segment_options(Simulation& simulation) {
   ClusterOptions options = generate_options(simulation, 1, kNeverWideningThreshold);
   options.storage.min_segment_bytes = options.storage.max_segment_bytes = 256 * kKiB;
@@ -234,6 +260,7 @@ void run_startup_with_omitted_usage(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"move-with-persistent-omission", run_move_with_persistent_omission},
                                    {"move-with-transient-omission", run_move_with_transient_omission},
+                                   {"move-after-rebuild-with-omission", run_move_after_rebuild_with_omission},
                                    {"rebuild-with-omission", run_rebuild_with_omission},
                                    {"widening-with-omission", run_widening_with_omission},
                                    {"rmdir-with-omission", run_directory_removal_with_omission},

@@ -217,7 +217,10 @@ Task<Status> MoveSender::extend_checksum() {
   const std::optional<pb::MoveChecksum>& checksum = context_.moves.get_checksum();
   if (!checksum) co_return ErrorCode::kConflict;
   if (!checksum->is_complete()) co_return {};
-  SHOAL_CO_TRY(co_await context_.log.confirm_writes(previous_index));
+  // After the handoff nobody serves the slots, so one voter that is down must not block the move.
+  const WriteQuorum quorum =
+      is_in_phase(pb::MOVE_PHASE_COPYING) ? WriteQuorum::kIndependent : WriteQuorum::kAnyTwo;
+  SHOAL_CO_TRY(co_await context_.log.confirm_writes(previous_index, quorum));
   confirmed_checksum_epoch_ = epoch;
   co_return {};
 }
