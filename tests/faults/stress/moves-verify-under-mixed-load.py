@@ -113,8 +113,10 @@ def run_worker(method, paths, stop_event, errors):
         errors.put(traceback.format_exc())
 
 
-def inject_fault(cluster, set_id):
-    node = cluster[random.choice([cluster.get_leader(set_id), random.choice(cluster.server_names)])]
+def inject_fault(cluster):
+    # The set and its leader come from one status, because a drained set can be removed at any time.
+    sets, random_name = cluster.get_sets(), random.choice(cluster.server_names)
+    node = cluster[random.choice([sets[min(sets)]["leader"] or random_name, random_name])]
     kind = random.choice(["kill", "pause", "erase"])
     log(kind, node.name)
     if kind == "pause":
@@ -138,7 +140,7 @@ def run_rebalances(cluster):
             require_within(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 30, arguments)
             if "--faults" in sys.argv:
                 time.sleep(random.random() / 2)
-                inject_fault(cluster, min(cluster.get_sets()))
+                inject_fault(cluster)
             if not cluster.wait_for_balance(120):
                 return [f"{arguments} has not finished: warnings={cluster.get_status().get('warnings')}"]
         log(f"replaced {set_id=} in {time.monotonic() - start_time:.1f} s")
