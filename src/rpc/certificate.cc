@@ -22,6 +22,8 @@ using Extension = std::unique_ptr<X509_EXTENSION, OpenSslDeleter<X509_EXTENSION_
 constexpr const char* kNotBefore = "20000101000000Z";
 constexpr const char* kNotAfter = "99991231235959Z";
 constexpr int kNoExpiryYear = 9999;
+// Its presence in an authority's certificate makes signatures of revocations mandatory.
+constexpr int kSignedRevocationsExtension = NID_netscape_comment;
 
 std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
@@ -68,6 +70,8 @@ Result<CertificateChain> create_chain(std::string_view organization, std::string
                     authority != nullptr ? "critical,CA:FALSE" : "critical,CA:TRUE,pathlen:0") &&
       add_extension(*certificate, NID_key_usage,
                     authority != nullptr ? "critical,digitalSignature" : "critical,keyCertSign") &&
+      (authority != nullptr ||
+       add_extension(*certificate, kSignedRevocationsExtension, "signed revocations")) &&
       X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
   if (!is_created) return make_openssl_error(ErrorCode::kIo, "create certificate");
   return chain;
@@ -102,6 +106,10 @@ Error make_openssl_error(ErrorCode code, std::string_view context) {
 
 Result<CertificateChain> create_authority_chain() {
   return create_chain(fmt::format("shoalfs-{:016x}", generate_secure_random()), "authority", nullptr);
+}
+
+bool requires_signed_revocations(const CertificateChain& chain) {
+  return X509_get_ext_by_NID(chain.certificates.back().get(), kSignedRevocationsExtension, -1) >= 0;
 }
 
 Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity) {

@@ -33,6 +33,8 @@ struct CertificateChain {
 Error make_openssl_error(ErrorCode code, std::string_view context);
 
 Result<CertificateChain> create_authority_chain();
+// False if the authority of `chain` was created by a release that did not sign revocations.
+bool requires_signed_revocations(const CertificateChain& chain);
 // Ignores identity.authority. The name may be empty.
 Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity);
 

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "rpc/message_codec.h"
+#include "rpc/revocation_signature.h"
 
 namespace shoal {
 namespace {
@@ -210,7 +211,9 @@ void Connection::store_ticket(std::string identity, std::string key) {
 
 void Connection::merge_revocations(const pb::RevocationList& changes) {
   bool has_changed = false;
-  for (const pb::Revocation& entry : changes.entries()) {
+  const pb::RevocationList authentic =
+      select_authentic_changes(context_.tls_context, context_.received_revocations, changes);
+  for (const pb::Revocation& entry : authentic.entries()) {
     // With a high version, such an entry would exempt the sender from a later revocation.
     if (!entry.is_revoked() && applies_to(entry, get_peer_credential())) continue;
     has_changed |= context_.received_revocations.merge_entry(entry);

@@ -211,6 +211,8 @@ const std::filesystem::path& TlsContext::get_path() const { return state_->path;
 
 const std::vector<CredentialIdentity>& TlsContext::get_identities() const { return state_->identities; }
 
+const std::vector<CertificateChain>& TlsContext::get_chains() const { return state_->chains; }
+
 bool TlsContext::has_authority(std::string_view authority) const {
   return std::ranges::count(state_->identities, authority, &CredentialIdentity::authority) > 0;
 }

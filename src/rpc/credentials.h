@@ -17,6 +17,8 @@
 
 namespace shoal {
 
+struct CertificateChain;
+
 struct IssueOptions {
   std::string name;              // Empty: "<role>-<serial number>".
   std::int64_t expiry_time = 0;  // As in CredentialIdentity. Only for a client role.
@@ -60,6 +62,7 @@ class TlsContext {
   [[nodiscard]] const std::filesystem::path& get_path() const;
   // The preferred one comes first. All have the same role.
   [[nodiscard]] const std::vector<CredentialIdentity>& get_identities() const;
+  [[nodiscard]] const std::vector<CertificateChain>& get_chains() const;
   [[nodiscard]] const CredentialIdentity& get_identity() const { return get_identities().front(); }
   [[nodiscard]] Role get_role() const { return get_identity().role; }
   // The same for all credentials of one authority.

@@ -8,15 +8,23 @@ bool applies_to(const pb::Revocation& entry, const CredentialIdentity& credentia
   return entry.name() == (entry.kind() == pb::Revocation::AUTHORITY ? credential.authority : credential.name);
 }
 
+std::string encode_content(const pb::Revocation& entry) {
+  return fmt::format("shoalfs revocation kind={} is_revoked={} version={} name={}",
+                     static_cast<int>(entry.kind()), entry.is_revoked(), entry.version(), entry.name());
+}
+
+bool RevocationList::is_changed_by(const pb::Revocation& entry) const {
+  const auto stored = entries_.find({entry.kind(), entry.name()});
+  return stored == entries_.end() || std::pair(entry.version(), entry.is_revoked()) >
+                                         std::pair(stored->second.version(), stored->second.is_revoked());
+}
+
 bool RevocationList::merge_entry(const pb::Revocation& entry) {
-  const auto [position, is_new] = entries_.try_emplace({entry.kind(), entry.name()}, entry);
-  if (pb::Revocation& stored = position->second; !is_new) {
-    if (std::pair(entry.version(), entry.is_revoked()) <= std::pair(stored.version(), stored.is_revoked()))
-      return false;
-    digest_ -= hash_bytes(stored.SerializeAsString());
-    stored = entry;
-  }
-  digest_ += hash_bytes(entry.SerializeAsString());
+  if (!is_changed_by(entry)) return false;
+  const auto [position, is_new] = entries_.try_emplace({entry.kind(), entry.name()});
+  if (!is_new) digest_ -= hash_bytes(encode_content(position->second));
+  position->second = entry;
+  digest_ += hash_bytes(encode_content(entry));
   return true;
 }
 

@@ -14,12 +14,15 @@ namespace shoal {
 
 // Whether `entry` names `credential` or its authority.
 bool applies_to(const pb::Revocation& entry, const CredentialIdentity& credential);
+// Returns the bytes that signatures and digests cover: every field but the signatures.
+std::string encode_content(const pb::Revocation& entry);
 
 class RevocationList {
  public:
   // Both return true if this list has changed.
   bool merge_entry(const pb::Revocation& entry);
   bool merge_entries(const pb::RevocationList& list);
+  [[nodiscard]] bool is_changed_by(const pb::Revocation& entry) const;
 
   // Fails with kAccessDenied and the reason.
   Status check_credential(const CredentialIdentity& credential) const;

@@ -119,6 +119,8 @@ void TcpTransport::set_wall_clock(std::function<Duration()> get_wall_time) {
   state_->context.get_wall_time = std::move(get_wall_time);
 }
 
+const TlsContext& TcpTransport::get_tls_context() const { return state_->context.tls_context; }
+
 const CredentialIdentity& TcpTransport::get_credential() const {
   return state_->context.tls_context.get_identity();
 }

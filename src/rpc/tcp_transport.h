@@ -69,6 +69,7 @@ class TcpTransport final : public Transport {
   // empty.
   void set_wall_clock(std::function<Duration()> get_wall_time);
   [[nodiscard]] const CredentialIdentity& get_credential() const;
+  [[nodiscard]] const TlsContext& get_tls_context() const;
   // Returns the connections that peers have opened.
   [[nodiscard]] std::vector<ConnectionInfo> list_connections() const;
 

@@ -9,5 +9,6 @@ add_dependencies(shoal_cluster_fixture shoal)
 
 file(GLOB sources CONFIGURE_DEPENDS *_test.cc)
 add_executable(cluster_test ${sources})
-target_link_libraries(cluster_test PRIVATE shoal_cluster_fixture shoal_storage shoal_warnings GTest::gmock_main)
+target_link_libraries(cluster_test PRIVATE shoal_cluster_fixture shoal_node shoal_storage shoal_warnings
+                      GTest::gmock_main)
 gtest_discover_tests(cluster_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES PROCESSORS 2)

@@ -1,8 +1,10 @@
 #include <fstream>
 
+#include "base/runtime/local_disk.h"
 #include "base/settings/admin_settings.h"
 #include "cluster/cluster_fixture.h"
 #include "cluster/credential_files.h"
+#include "control/node/record_file.h"
 #include "routing/revocation_call.h"
 #include "support/wait_until.h"
 
@@ -150,11 +152,67 @@ TEST_F(CredentialsTest, ReplacesAndRevokesTheServerCredentialUnderLoad) {
   fs::rename(files.get_path("servers-2"), files.get_path("server"));
   const std::string name = files.get_identity("leaked").name;
   ASSERT_TRUE(wait_until(loop, [&] {
-    return run_credentials({"revoke", name, "--allow-unused", "--disconnect-hosts", "0"}).exit_code == 0;
+    return testing::Value(run_credentials({"revoke", name, "--allow-unused", "--disconnect-hosts", "0"}),
+                          testing::AllOf(Succeeds(), Prints("rotate the authority")));
   }));
   expect_refusal_everywhere("leaked", "is revoked");
   stop_load();
   expect_intact_cluster();
+}
+
+TEST_F(CredentialsTest, RevocationSurvivesThatOfItsSignerAndARotation) {
+  files.issue_file("client", "node17");
+  ASSERT_THAT(run_credentials({"revoke", "node17", "--allow-unused"}), Succeeds());
+  const CredentialIdentity signer = files.get_identity("administrator");
+  files.issue_file("administrator", "successor");
+  fs::rename(files.get_path("successor"), files.get_path("administrator"));
+  ASSERT_THAT(run_credentials({"revoke", signer.name, "--allow-unused"}), Succeeds());
+  // One storage server is no majority of the store, so the others accept its entry only by the signature.
+  const auto expect_repair_from_one_list = [this] {
+    ASSERT_THAT(cluster.stop(), Succeeds());
+    for (const std::string& name : cluster.list_nodes()) {
+      if (name != "server-3") fs::remove(cluster.get_node_path(name) / "data/revocations");
+    }
+    ASSERT_THAT(cluster.start(), Succeeds());
+    for (const Address& address : settings.servers) {
+      ASSERT_TRUE(wait_until(loop, [&] {
+        return testing::Value(request_layout("node17", address),
+                              IsError(ErrorCode::kAccessDenied, "credential node17 is revoked"));
+      }));
+    }
+  };
+  ASSERT_NO_FATAL_FAILURE(expect_repair_from_one_list());
+
+  const auto stems = {"server", "administrator", "client", "node17"};
+  for (const char* stem : stems) files.renew_file(stem);
+  ASSERT_TRUE(wait_until(
+      loop, [&] { return run_credentials({"revoke-authority", signer.authority}).exit_code == 0; }));
+  for (const char* stem : stems) files.prune_file(stem);
+  expect_repair_from_one_list();
+}
+
+TEST_F(CredentialsTest, UnsignedEntrySpreadsOnlyFromAMajorityOfTheStore) {
+  ASSERT_THAT(cluster.stop(), Succeeds());
+  const auto store_unsigned_entry = [this](const std::string& node_name, const std::string& name) {
+    pb::RevocationList list;
+    pb::Revocation& entry = *list.add_entries();
+    entry.set_name(name);
+    entry.set_is_revoked(true);
+    entry.set_version(1);
+    const auto disk = *LocalDisk::open(loop, cluster.get_node_path(node_name) / "data");
+    EXPECT_THAT(write_record_file(*disk, "revocations", 1, list), IsOk());
+  };
+  for (const char* name : {"node17", "node18"}) files.issue_file("client", name);
+  store_unsigned_entry("config-1", "node17");
+  store_unsigned_entry("config-2", "node17");
+  store_unsigned_entry("config-3", "node18");
+  ASSERT_THAT(cluster.start(), Succeeds());
+  for (const Address& address : settings.servers) {
+    ASSERT_TRUE(wait_until(
+        loop, [&] { return request_layout("node17", address).code() == ErrorCode::kAccessDenied; }));
+    EXPECT_THAT(request_layout("node18", address), IsOk());
+  }
+  EXPECT_EQ(cluster.query_admin({"credentials", "list"})["revoked_credentials"], nlohmann::json({"node17"}));
 }
 
 TEST_F(CredentialsTest, RotatesTheAuthorityUnderLoad) {

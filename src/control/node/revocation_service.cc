@@ -12,14 +12,17 @@
 #include "routing/revocation_call.h"
 #include "rpc/address.h"
 #include "rpc/message_codec.h"
+#include "rpc/revocation_signature.h"
 
 namespace shoal {
 namespace {
 
 constexpr const char* kPath = "revocations";
 constexpr std::uint32_t kFormatVersion = 1;
-// The list is one message and one record file. This many entries take at most 8 MiB.
-constexpr std::size_t kMaxEntryCount = 100'000;
+// The list is one message and one record file.
+constexpr std::size_t kMaxListBytes = 8 * kMiB;
+// The signatures that a rotation adds may extend it to this size.
+constexpr std::size_t kMaxRenewedListBytes = 24 * kMiB;
 constexpr Duration kPollInterval = 3s;
 constexpr Duration kPollTimeout = 5s;
 // A silent peer delays the start of the server by this much.
@@ -58,12 +61,13 @@ Task<> RevocationService::catch_up(std::vector<Address> config_addresses) {
                              tasks_.spawn(serve_request(peer, std::move(message.body), std::move(responder)));
                          });
   std::vector<Address> addresses = config_addresses_;
-  if (pb::LocalState state; read_record_file(disk_, kLocalStatePath, kLocalStateFormatVersion, state)) {
-    if (!state.config_addresses().empty())
-      addresses.assign(state.config_addresses().begin(), state.config_addresses().end());
-    for (const pb::RaftMember& member : state.assignment().set().members())
-      addresses.push_back(member.address());
-  }
+  pb::LocalState state;
+  if (!read_record_file(disk_, kLocalStatePath, kLocalStateFormatVersion, state)) state.Clear();
+  if (!state.config_addresses().empty())
+    addresses.assign(state.config_addresses().begin(), state.config_addresses().end());
+  config_member_addresses_ = {addresses.begin(), addresses.end()};
+  for (const pb::RaftMember& member : state.assignment().set().members())
+    addresses.push_back(member.address());
   return fetch_lists(std::move(addresses), kCatchUpTimeout);
 }
 
@@ -84,22 +88,28 @@ Task<> RevocationService::fetch_lists(std::vector<Address> peer_addresses, Durat
   if (addresses.empty()) addresses.insert(config_addresses_.begin(), config_addresses_.end());
   addresses.erase(address_);
   std::vector<Task<Result<raft::WallClocks::Sample>>> calls;
+  std::vector<pb::RevocationList> config_lists;
   calls.reserve(addresses.size());
-  for (const Address& address : addresses) calls.push_back(fetch_list(address, timeout));
+  for (const Address& address : addresses) calls.push_back(fetch_list(address, timeout, config_lists));
   // Together, because the first sample of a poll expires all those of the previous one.
   for (const Result<raft::WallClocks::Sample>& sample : co_await await_all(loop_, std::move(calls))) {
     if (sample) wall_clocks_.add_sample(*sample);
   }
+  if (list_.merge_entries(select_majority_entries(config_lists, config_member_addresses_.size())))
+    enforce_list();
   static_cast<void>(co_await save_list());
 }
 
-Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(Address address, Duration timeout) {
+Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(
+    Address address, Duration timeout, std::vector<pb::RevocationList>& config_lists) {
   const MonotonicTime send_time = loop_.now();
   pb::RevocationRequest request;
   request.set_known_digest(list_.get_digest());
   SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
                   co_await call_revocation_service(transport_, address, request, timeout));
-  if (list_.merge_entries(response.list())) enforce_list();
+  if (list_.merge_entries(select_authentic_changes(transport_.get_tls_context(), list_, response.list())))
+    enforce_list();
+  if (config_member_addresses_.contains(address)) config_lists.push_back(response.list());
   co_return raft::WallClocks::Sample{hash_bytes(address), Duration(response.wall_time()), send_time,
                                      loop_.now()};
 }
@@ -121,6 +131,8 @@ Task<Status> RevocationService::execute_request(Peer peer, Bytes body, pb::Revoc
   if (request.has_change()) SHOAL_CO_TRY(check_change(peer, request.change()));
   if (request.lists_uses()) list_uses(request, response);
   if (request.has_change() && !request.dry_run()) {
+    if (!is_authentic(transport_.get_tls_context(), request.change()))
+      co_return Error{ErrorCode::kAccessDenied, "the change has no valid signature of an administrator"};
     if (list_.merge_entry(request.change())) enforce_list();
     co_return co_await save_list();
   }
@@ -133,11 +145,10 @@ Status RevocationService::check_change(const Peer& peer, const pb::Revocation& c
   if (!pb::Revocation::Kind_IsValid(change.kind()))
     return make_error(ErrorCode::kInvalidArgument, "unknown revocation kind {}",
                       static_cast<int>(change.kind()));
-  if (list_.size() >= kMaxEntryCount && change.kind() == pb::Revocation::CREDENTIAL &&
-      list_.get_entry(change.kind(), change.name()).version() == 0) {
-    return make_error(ErrorCode::kNotPermitted, "the revocation list has reached its limit of {} names",
-                      kMaxEntryCount);
-  }
+  const bool is_listed = list_.get_entry(change.kind(), change.name()).version() != 0;
+  const std::size_t max_bytes = is_listed ? kMaxRenewedListBytes : kMaxListBytes;
+  if (change.kind() == pb::Revocation::CREDENTIAL && list_.get_entries().ByteSizeLong() >= max_bytes)
+    return make_error(ErrorCode::kNotPermitted, "the revocation list is full: max_bytes={}", max_bytes);
   const std::optional<ConnectionInfo> caller = transport_.describe_connection(peer.connection_id);
   if (!caller) return ErrorCode::kUnavailable;
   if (!change.is_revoked()) return {};

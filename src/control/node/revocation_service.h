@@ -2,10 +2,12 @@
 // it, answers Service::kRevocation, and polls other servers for entries that it has missed.
 // Credentials expire by the median of those servers' clocks and this one's.
 // Invariants: only an administrator adds entries by a request; entries from servers are only those that this
-// server asked for. A change is acknowledged once it is durable. journal/credentials.md has the reasons.
+// server asked for, and are authentic or held by a majority of the configuration servers. A change is
+// acknowledged once it is durable. journal/credentials.md has the reasons.
 #pragma once
 
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "base/runtime/disk.h"
@@ -34,7 +36,8 @@ class RevocationService {
  private:
   Task<> poll_periodically(std::function<std::vector<Address>()> list_peers);
   Task<> fetch_lists(std::vector<Address> peer_addresses, Duration timeout);
-  Task<Result<raft::WallClocks::Sample>> fetch_list(Address address, Duration timeout);
+  Task<Result<raft::WallClocks::Sample>> fetch_list(Address address, Duration timeout,
+                                                    std::vector<pb::RevocationList>& config_lists);
   Task<> serve_request(Peer peer, Bytes body, Responder responder);
   Task<Status> execute_request(Peer peer, Bytes body, pb::RevocationResponse& response);
   Status check_change(const Peer& peer, const pb::Revocation& change) const;
@@ -47,7 +50,8 @@ class RevocationService {
   EventLoop& loop_;
   Disk& disk_;
   const Address address_;
-  std::vector<Address> config_addresses_;  // From the settings.
+  std::vector<Address> config_addresses_;      // From the settings.
+  std::set<Address> config_member_addresses_;  // As known at the start.
   RevocationList list_;
   std::uint64_t saved_digest_ = 0;
   raft::WallClocks wall_clocks_;

@@ -5,6 +5,7 @@
 #include "base/runtime/async.h"
 #include "routing/revocation_call.h"
 #include "rpc/credential_identity.h"
+#include "rpc/revocation_signature.h"
 
 namespace shoal {
 namespace {
@@ -12,12 +13,15 @@ namespace {
 // A reply may list the credentials of 12,000 clients.
 constexpr std::size_t kMaxConcurrentCallCount = 128;
 
-Task<Status> query_server(Transport& transport, Address address, pb::RevocationRequest request,
-                          Duration timeout, CredentialSurvey& survey) {
-  request.set_known_digest(survey.revocations.get_digest());
+Task<Status> query_server(Transport& transport, const TlsContext& administrator, Address address,
+                          pb::RevocationRequest request, Duration timeout, CredentialSurvey& survey,
+                          pb::RevocationList* whole_list) {
+  if (whole_list == nullptr) request.set_known_digest(survey.revocations.get_digest());
   SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
                   co_await call_revocation_service(transport, std::move(address), request, timeout));
-  survey.revocations.merge_entries(response.list());
+  survey.revocations.merge_entries(
+      select_authentic_changes(administrator, survey.revocations, response.list()));
+  if (whole_list != nullptr) *whole_list = response.list();
   for (const pb::CredentialUse& use : response.uses()) {
     SHOAL_CO_ASSIGN(const CredentialIdentity credential, decode_identity(use.credential()));
     survey.usages[credential].hosts.insert(use.hosts().begin(), use.hosts().end());
@@ -34,17 +38,22 @@ bool has_majority(const std::vector<Address>& addresses, const CredentialSurvey&
   return 2 * std::ranges::count_if(addresses, has_succeeded) > std::ssize(addresses);
 }
 
-Task<Result<CredentialSurvey>> query_servers(Transport& transport, const RevocationTargets& targets,
+Task<Result<CredentialSurvey>> query_servers(Transport& transport, const TlsContext& administrator,
+                                             const RevocationTargets& targets,
                                              pb::RevocationRequest request) {
   std::vector<Address> addresses = targets.config_addresses;
   std::ranges::copy(targets.storage_addresses, std::back_inserter(addresses));
   CredentialSurvey survey;
   std::vector<Task<Status>> calls;
   calls.reserve(addresses.size());
-  for (const Address& address : addresses)
-    calls.push_back(query_server(transport, address, request, targets.timeout, survey));
+  std::vector<pb::RevocationList> config_lists(targets.config_addresses.size());
+  for (std::size_t index = 0; index < addresses.size(); ++index) {
+    calls.push_back(query_server(transport, administrator, addresses[index], request, targets.timeout, survey,
+                                 index < config_lists.size() ? &config_lists[index] : nullptr));
+  }
   const std::vector<Status> statuses =
       co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentCallCount);
+  survey.revocations.merge_entries(select_majority_entries(config_lists, config_lists.size()));
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     if (statuses[index].code() == ErrorCode::kNotPermitted && request.dry_run())
       co_return statuses[index].error();
@@ -81,16 +90,25 @@ Status check_effect(const RevocationChange& change, const RevocationResult& effe
   return {};
 }
 
-}  // namespace
-
-Task<Result<CredentialSurvey>> survey_credentials(Transport& transport, RevocationTargets targets) {
+Task<Result<CredentialSurvey>> publish_entry(Transport& transport, const TlsContext& administrator,
+                                             const RevocationTargets& targets, pb::Revocation entry) {
+  SHOAL_CO_TRY(sign_revocation(administrator, entry));
   pb::RevocationRequest request;
-  request.set_lists_uses(true);
-  co_return co_await query_servers(transport, targets, request);
+  *request.mutable_change() = std::move(entry);
+  co_return co_await query_servers(transport, administrator, targets, request);
 }
 
-Task<Result<RevocationResult>> change_revocation(Transport& transport, RevocationTargets targets,
-                                                 RevocationChange change) {
+}  // namespace
+
+Task<Result<CredentialSurvey>> survey_credentials(Transport& transport, TlsContext administrator,
+                                                  RevocationTargets targets) {
+  pb::RevocationRequest request;
+  request.set_lists_uses(true);
+  co_return co_await query_servers(transport, administrator, targets, request);
+}
+
+Task<Result<RevocationResult>> change_revocation(Transport& transport, TlsContext administrator,
+                                                 RevocationTargets targets, RevocationChange change) {
   SHOAL_CO_TRY(validate_credential_name(change.name));
   pb::RevocationRequest request;
   pb::Revocation& entry = *request.mutable_change();
@@ -99,29 +117,41 @@ Task<Result<RevocationResult>> change_revocation(Transport& transport, Revocatio
   entry.set_is_revoked(change.is_revoked);
   request.set_dry_run(true);
   request.set_lists_uses(change.is_revoked);
-  SHOAL_CO_ASSIGN(const CredentialSurvey survey, co_await query_servers(transport, targets, request));
+  SHOAL_CO_ASSIGN(const CredentialSurvey survey,
+                  co_await query_servers(transport, administrator, targets, request));
   RevocationResult result{.failures = survey.failures};
   for (const auto& [credential, usage] : survey.usages)
     result.disconnected_hosts.insert(usage.hosts.begin(), usage.hosts.end());
   const std::uint64_t version = survey.revocations.get_entry(change.kind, change.name).version();
+  const bool has_server_connection = std::ranges::any_of(survey.usages, [](const auto& item) {
+    return item.first.role == Role::kServer && item.second.connection_count > 0;
+  });
   if (change.is_revoked) {
     // Each server checks its own credential. For one that does not answer, its connections are the evidence.
-    change.allows_unreachable_servers |=
-        change.kind == pb::Revocation::CREDENTIAL &&
-        std::ranges::none_of(survey.usages, [](const auto& item) {
-          return item.first.role == Role::kServer && item.second.connection_count > 0;
-        });
+    change.allows_unreachable_servers |= change.kind == pb::Revocation::CREDENTIAL && !has_server_connection;
     SHOAL_CO_TRY(check_effect(change, result, /*is_listed=*/version != 0));
   } else if (version == 0) {
     co_return make_error(ErrorCode::kNotFound, "{} is not revoked", change.name);
   }
+  result.may_name_server = change.kind == pb::Revocation::CREDENTIAL && change.is_revoked &&
+                           (has_server_connection || result.disconnected_hosts.empty());
   if (change.is_dry_run) co_return result;
   // The time also orders this change after one that only unreachable servers have.
   entry.set_version(std::max(version + 1, transport.get_loop().get_wall_time_ns()));
-  request.set_dry_run(false);
-  request.set_lists_uses(false);
-  SHOAL_CO_ASSIGN(const CredentialSurvey applied, co_await query_servers(transport, targets, request));
+  SHOAL_CO_ASSIGN(const CredentialSurvey applied,
+                  co_await publish_entry(transport, administrator, targets, entry));
   result.failures = applied.failures;
+  if (change.kind != pb::Revocation::AUTHORITY || !change.is_revoked) co_return result;
+  // No process can verify a signature of the previous authority once its credential file is pruned.
+  const pb::RevocationList list = survey.revocations.get_entries();
+  for (pb::Revocation listed : list.entries()) {
+    const bool is_replaced = listed.kind() == change.kind && listed.name() == change.name;
+    if (is_replaced || has_preferred_signature(administrator, listed)) continue;
+    listed.set_version(listed.version() + 1);
+    SHOAL_CO_ASSIGN(const CredentialSurvey renewed,
+                    co_await publish_entry(transport, administrator, targets, listed));
+    result.failures.insert(renewed.failures.begin(), renewed.failures.end());
+  }
   co_return result;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/runtime/task.h"
+#include "rpc/credentials.h"
 #include "rpc/revocation_list.h"
 
 namespace shoal {
@@ -43,14 +44,16 @@ struct RevocationChange {
 struct RevocationResult {
   std::set<std::string> disconnected_hosts;
   std::map<Address, Error> failures;  // These servers fetch the change from the others later.
+  bool may_name_server = false;       // Only a connection shows the role of a revoked credential.
 };
 
 // Both fail with kUnavailable unless a majority of the configuration servers, or of the storage servers,
 // succeeds.
-Task<Result<CredentialSurvey>> survey_credentials(Transport& transport, RevocationTargets targets);
+Task<Result<CredentialSurvey>> survey_credentials(Transport& transport, TlsContext administrator,
+                                                  RevocationTargets targets);
 // Fails with kNotPermitted, and changes nothing, if it would exclude a server, the caller, or more than
-// `change` allows.
-Task<Result<RevocationResult>> change_revocation(Transport& transport, RevocationTargets targets,
-                                                 RevocationChange change);
+// `change` allows. The revocation of an authority also signs all entries with the caller's new authority.
+Task<Result<RevocationResult>> change_revocation(Transport& transport, TlsContext administrator,
+                                                 RevocationTargets targets, RevocationChange change);
 
 }  // namespace shoal

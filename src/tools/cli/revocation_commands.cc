@@ -81,9 +81,10 @@ void print_survey_text(const CredentialSurvey& survey) {
 }
 
 Task<Status> list_credentials(const AdminContext& context) {
+  SHOAL_CO_ASSIGN(const TlsContext credential, TlsContext::load_file(context.settings.credential));
   SHOAL_CO_ASSIGN(const RevocationTargets targets, co_await find_targets(context));
   SHOAL_CO_ASSIGN(const CredentialSurvey survey,
-                  co_await survey_credentials(context.client.get_transport(), targets));
+                  co_await survey_credentials(context.client.get_transport(), credential, targets));
   (context.prints_json ? print_survey_json : print_survey_text)(survey);
   co_return {};
 }
@@ -105,7 +106,7 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
       change.kind == pb::Revocation::AUTHORITY && credential.has_authority(change.name);
   SHOAL_CO_ASSIGN(const RevocationTargets targets, co_await find_targets(context));
   SHOAL_CO_ASSIGN(const RevocationResult result,
-                  co_await change_revocation(context.client.get_transport(), targets, change));
+                  co_await change_revocation(context.client.get_transport(), credential, targets, change));
   const std::size_t server_count = targets.config_addresses.size() + targets.storage_addresses.size();
   const Status status = check_revocation_complete(change, result);
   if (context.prints_json) {
@@ -125,6 +126,12 @@ Task<Status> run_change(const AdminContext& context, RevocationChange change) {
     fmt::print("{} {} on {} of {} servers.{}\n", change.is_revoked ? "Revoked" : "Reinstated", change.name,
                server_count - result.failures.size(), server_count,
                result.failures.empty() ? "" : " The others fetch the change when they return.");
+  }
+  if (result.may_name_server) {
+    fmt::print(
+        "If {} is a leaked server credential, rotate the authority: a client that reaches only its holder "
+        "still accepts it.\n",
+        change.name);
   }
   co_return status;
 }

@@ -7,7 +7,8 @@
 #include <set>
 
 #include "base/runtime/whole_file.h"
-#include "rpc/revocation_list.h"
+#include "rpc/certificate.h"
+#include "rpc/revocation_signature.h"
 #include "support/temporary_directory.h"
 #include "unit/rpc/tcp_transport_fixture.h"
 
@@ -84,6 +85,14 @@ class CredentialChangeTest : public TcpTransportTest {
     });
   }
 
+  static std::shared_ptr<RevocationList> make_signed_list(const std::string& signer_pem,
+                                                          pb::Revocation entry) {
+    EXPECT_THAT(sign_revocation(*TlsContext::parse_credential(signer_pem), entry), IsOk());
+    auto list = std::make_shared<RevocationList>();
+    list->merge_entry(entry);
+    return list;
+  }
+
   Result<Message> call_on_stream() {
     const Reply reply(loop_);
     client_->start_call(address_, Channel::kStream, Service::kSet, {}, 1min, reply);
@@ -94,6 +103,7 @@ class CredentialChangeTest : public TcpTransportTest {
   const std::string next_authority_pem_ = *create_authority();
   const std::string server_pem_ = *issue_credential(authority_pem_, Role::kServer, {.name = "servers"});
   const std::string client_pem_ = *issue_credential(authority_pem_, Role::kClient, {.name = "node17"});
+  const std::string administrator_pem_ = *issue_credential(authority_pem_, Role::kAdministrator);
   const std::string renewed_server_pem_ = *renew_credential(next_authority_pem_, server_pem_);
   const std::string renewed_client_pem_ = *renew_credential(next_authority_pem_, client_pem_);
   TemporaryDirectory directory_;
@@ -143,7 +153,7 @@ TEST_F(CredentialChangeTest, ClientRefusesAServerThatAnotherReportsAsRevoked) {
     const auto matcher = IsError(ErrorCode::kAccessDenied, "leaked is revoked");
     return testing::Value(call_echo(), matcher) && testing::Value(call_on_stream(), matcher);
   };
-  other_server->set_revocations(make_revocations("leaked"));
+  other_server->set_revocations(make_signed_list(administrator_pem_, make_entry("leaked", true, 1)));
   ASSERT_TRUE(wait_until(loop_, is_refused));
 
   start_client_with(client_pem_);
@@ -152,10 +162,64 @@ TEST_F(CredentialChangeTest, ClientRefusesAServerThatAnotherReportsAsRevoked) {
   ASSERT_THAT(wait_for_reply(reply), IsOk());
   EXPECT_TRUE(is_refused()) << "the list precedes the first reply";
 
-  const auto reinstatement = std::make_shared<RevocationList>();
-  reinstatement->merge_entry(make_entry("leaked", false, 2));
-  other_server->set_revocations(reinstatement);
+  other_server->set_revocations(make_signed_list(administrator_pem_, make_entry("leaked", false, 2)));
   EXPECT_TRUE(wait_until(loop_, [&] { return call_echo() && call_on_stream(); }));
+}
+
+TEST_F(CredentialChangeTest, ClientIgnoresARevocationThatNoAdministratorHasSigned) {
+  const Address other_address = std::exchange(address_, "127.0.0.1:0");
+  const std::unique_ptr<TcpTransport> other_server = std::move(server_);
+  const std::string leaked_pem = *issue_credential(authority_pem_, Role::kServer, {.name = "leaked"});
+  start_server(*TlsContext::parse_credential(leaked_pem));
+  const auto call_other_server = [&](const std::shared_ptr<RevocationList>& list) {
+    client_.reset();
+    server_->set_revocations(list);
+    start_client_with(client_pem_);
+    EXPECT_THAT(call_echo(), IsOk());
+    const Reply reply(loop_);
+    client_->start_call(other_address, Channel::kDefault, Service::kSet, {}, 1min, reply);
+    return wait_for_reply(reply);
+  };
+  const pb::Revocation entry = make_entry("servers", true, 1);
+  EXPECT_THAT(call_other_server(make_revocations("servers")), IsOk());
+  for (const std::string& signer_pem :
+       {leaked_pem, client_pem_, *issue_credential(next_authority_pem_, Role::kAdministrator)})
+    EXPECT_THAT(call_other_server(make_signed_list(signer_pem, entry)), IsOk());
+  EXPECT_THAT(call_other_server(make_signed_list(administrator_pem_, entry)),
+              IsError(ErrorCode::kAccessDenied, "servers is revoked"));
+}
+
+TEST_F(CredentialChangeTest, SignatureCoversEveryFieldAndBothAuthorities) {
+  pb::Revocation entry = make_entry("node18", true, 1);
+  ASSERT_THAT(
+      sign_revocation(
+          *TlsContext::parse_credential(*renew_credential(next_authority_pem_, administrator_pem_)), entry),
+      IsOk());
+  std::vector changed_entries(5, entry);
+  changed_entries[0].set_name("node19");
+  changed_entries[1].set_kind(pb::Revocation::AUTHORITY);
+  changed_entries[2].set_is_revoked(false);
+  changed_entries[3].set_version(2);
+  for (auto& signature : *changed_entries[4].mutable_signatures()) signature.set_certificate("malformed");
+  for (const std::string& pem : {client_pem_, renewed_client_pem_, *prune_credential(renewed_client_pem_)}) {
+    const TlsContext verifier = *TlsContext::parse_credential(pem);
+    EXPECT_TRUE(is_authentic(verifier, entry));
+    for (const pb::Revocation& changed : changed_entries) EXPECT_FALSE(is_authentic(verifier, changed));
+  }
+}
+
+TEST_F(CredentialChangeTest, AuthorityOfAnEarlierReleaseAcceptsUnsignedEntriesUntilItIsPruned) {
+  const CertificateChain authority = *create_authority_chain();
+  X509* certificate = authority.certificates.front().get();
+  X509_EXTENSION_free(
+      X509_delete_ext(certificate, X509_get_ext_by_NID(certificate, NID_netscape_comment, -1)));
+  ASSERT_GT(X509_sign(certificate, authority.key.get(), EVP_sha256()), 0);
+  const std::string pem = *issue_credential(*encode_chain(authority), Role::kClient);
+  const std::string renewed_pem = *renew_credential(next_authority_pem_, pem);
+  const pb::Revocation entry = make_entry("leaked", true, 1);
+  EXPECT_TRUE(is_authentic(*TlsContext::parse_credential(pem), entry));
+  EXPECT_TRUE(is_authentic(*TlsContext::parse_credential(renewed_pem), entry));
+  EXPECT_FALSE(is_authentic(*TlsContext::parse_credential(*prune_credential(renewed_pem)), entry));
 }
 
 TEST_F(CredentialChangeTest, ClientResumesAfterItsAuthorityIsReinstated) {
@@ -163,9 +227,7 @@ TEST_F(CredentialChangeTest, ClientResumesAfterItsAuthorityIsReinstated) {
   for (const bool is_revoked : {true, false}) {
     pb::Revocation entry = make_entry(client_->get_credential().authority, is_revoked, is_revoked ? 1 : 2);
     entry.set_kind(pb::Revocation::AUTHORITY);
-    const auto list = std::make_shared<RevocationList>();
-    list->merge_entry(entry);
-    server_->set_revocations(list);
+    server_->set_revocations(make_signed_list(administrator_pem_, entry));
     EXPECT_TRUE(wait_until(loop_, [&] { return !call_echo() == is_revoked; }));
   }
 }

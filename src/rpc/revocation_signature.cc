@@ -1,0 +1,123 @@
+#include "rpc/revocation_signature.h"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+
+#include "rpc/certificate.h"
+
+namespace shoal {
+namespace {
+
+using DigestContext = std::unique_ptr<EVP_MD_CTX, OpenSslDeleter<EVP_MD_CTX_free>>;
+
+const unsigned char* to_bytes(const std::string& text) {
+  return reinterpret_cast<const unsigned char*>(text.data());
+}
+
+unsigned char* to_mutable_bytes(std::string& text) { return reinterpret_cast<unsigned char*>(text.data()); }
+
+bool create_signature(const CertificateChain& chain, const std::string& content,
+                      pb::Revocation::Signature& signature) {
+  const X509* certificate = chain.certificates.front().get();
+  signature.mutable_certificate()->resize(std::max(i2d_X509(certificate, nullptr), 0));
+  unsigned char* output = to_mutable_bytes(*signature.mutable_certificate());
+  std::size_t size = EVP_PKEY_get_size(chain.key.get());
+  std::string value(size, '\0');
+  const DigestContext context(EVP_MD_CTX_new());
+  const bool is_signed =
+      context && !signature.certificate().empty() && i2d_X509(certificate, &output) > 0 &&
+      EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, chain.key.get()) == 1 &&
+      EVP_DigestSign(context.get(), to_mutable_bytes(value), &size, to_bytes(content), content.size()) == 1;
+  signature.set_value(value.substr(0, size));
+  return is_signed;
+}
+
+// Parses and verifies each signer's certificate once.
+class SignatureVerifier {
+ public:
+  explicit SignatureVerifier(std::span<const CertificateChain> trusted_chains) : chains_(trusted_chains) {}
+
+  bool is_authentic(const pb::Revocation& entry) {
+    return !std::ranges::all_of(chains_, requires_signed_revocations) || has_valid_signature(entry);
+  }
+
+  bool has_valid_signature(const pb::Revocation& entry) {
+    const std::string content = encode_content(entry);
+    const bool is_valid = std::ranges::any_of(entry.signatures(), [&](const auto& signature) {
+      const auto [position, is_new] = signers_.try_emplace(signature.certificate());
+      Certificate& signer = position->second;
+      if (is_new) signer = decode_administrator(signature.certificate());
+      const DigestContext context(EVP_MD_CTX_new());
+      return signer && context &&
+             EVP_DigestVerifyInit(context.get(), nullptr, EVP_sha256(), nullptr,
+                                  X509_get0_pubkey(signer.get())) == 1 &&
+             EVP_DigestVerify(context.get(), to_bytes(signature.value()), signature.value().size(),
+                              to_bytes(content), content.size()) == 1;
+    });
+    ERR_clear_error();
+    return is_valid;
+  }
+
+ private:
+  // Returns null unless `der` is the certificate of an administrator of a trusted authority.
+  [[nodiscard]] Certificate decode_administrator(const std::string& der) const {
+    const unsigned char* input = to_bytes(der);
+    Certificate certificate(d2i_X509(nullptr, &input, std::ssize(der)));
+    const auto is_issuer = [&](const CertificateChain& chain) {
+      return X509_verify(certificate.get(), X509_get0_pubkey(chain.certificates.back().get())) == 1;
+    };
+    if (!certificate || std::ranges::none_of(chains_, is_issuer)) return nullptr;
+    const Result<CredentialIdentity> identity = parse_identity(*certificate);
+    if (!identity || identity->role != Role::kAdministrator) return nullptr;
+    return certificate;
+  }
+
+  std::span<const CertificateChain> chains_;
+  std::map<std::string, Certificate> signers_;
+};
+
+}  // namespace
+
+Status sign_revocation(const TlsContext& signer, pb::Revocation& entry) {
+  entry.clear_signatures();
+  for (const CertificateChain& chain : signer.get_chains()) {
+    if (!create_signature(chain, encode_content(entry), *entry.add_signatures()))
+      return make_openssl_error(ErrorCode::kIo, "sign the revocation");
+  }
+  return {};
+}
+
+bool has_preferred_signature(const TlsContext& verifier, const pb::Revocation& entry) {
+  return SignatureVerifier(std::span(verifier.get_chains()).first(1)).has_valid_signature(entry);
+}
+
+bool is_authentic(const TlsContext& verifier, const pb::Revocation& entry) {
+  return SignatureVerifier(verifier.get_chains()).is_authentic(entry);
+}
+
+pb::RevocationList select_authentic_changes(const TlsContext& verifier, const RevocationList& known,
+                                            const pb::RevocationList& received) {
+  SignatureVerifier signature_verifier(verifier.get_chains());
+  pb::RevocationList changes;
+  for (const pb::Revocation& entry : received.entries()) {
+    if (known.is_changed_by(entry) && signature_verifier.is_authentic(entry)) *changes.add_entries() = entry;
+  }
+  return changes;
+}
+
+pb::RevocationList select_majority_entries(std::span<const pb::RevocationList> lists,
+                                           std::size_t member_count) {
+  std::map<std::string, std::size_t> holder_counts;
+  pb::RevocationList selected;
+  for (const pb::RevocationList& list : lists) {
+    RevocationList deduplicated;
+    deduplicated.merge_entries(list);
+    for (const pb::RevocationList held = deduplicated.get_entries(); const auto& entry : held.entries()) {
+      if (++holder_counts[encode_content(entry)] == member_count / 2 + 1) *selected.add_entries() = entry;
+    }
+  }
+  return selected;
+}
+
+}  // namespace shoal
