@@ -28,6 +28,8 @@ Task<Result<Attributes>> change_attributes(Client& client, const Caller& caller,
   const bool needs_owner = depends_on_owner(changes);
   while (true) {
     SHOAL_CO_ASSIGN(const Attributes permissions, co_await read_permissions(client, caller, inode, changes));
+    if (needs_owner && inode.requires_ownership && permissions.uid != caller.uid)
+      co_return ErrorCode::kStaleHandle;
     const bool is_check_outdated = needs_owner && inode.kernel_checked_uid != permissions.uid;
     SHOAL_CO_ASSIGN(AttributeChanges authorized,
                     authorize_changes(is_check_outdated ? discard_kernel_checks(caller) : caller, permissions,

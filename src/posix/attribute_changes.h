@@ -16,6 +16,9 @@ struct ChangedInode {
   bool is_open_for_writing = false;                 // The change is made through a writable descriptor.
   std::optional<std::uint32_t> kernel_checked_uid;  // The owner against which a kernel checked the change.
   std::optional<Attributes> permissions;            // If they were read during this call; saves a request.
+  // The kernel accepted the caller as the owner, and its capabilities are unknown. The change then fails with
+  // kStaleHandle if the inode has another owner.
+  bool requires_ownership = false;
 };
 
 Task<Result<Attributes>> change_attributes(Client& client, const Caller& caller, ChangedInode inode,

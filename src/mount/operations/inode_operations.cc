@@ -2,9 +2,12 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+
 #include "client/file_status.h"
 #include "mount/file_system.h"
 #include "mount/procfs/native_call.h"
+#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -35,6 +38,13 @@ Task<Result<Attributes>> truncate_to_same_size(Client& client, const Caller& cal
   if (attributes.size == size) co_return attributes;
   cache.add_attributes(attributes);
   co_return ErrorCode::kInterrupted;
+}
+
+bool has_writable_handle(FileTable& files, NodeId node_id) {
+  return std::ranges::any_of(files.list_handle_ids(), [&](std::uint64_t handle_id) {
+    const std::shared_ptr<OpenDescription> handle = files.get_handle(handle_id);
+    return handle->node_id == node_id && handle->is_writable;
+  });
 }
 
 }  // namespace
@@ -98,17 +108,25 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
 
 posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeId node_id,
                                                    bool is_open_for_writing) {
+  const std::optional<std::uint32_t> checked_uid =
+      permissions_.find_checked_uid(node_id, request.get_thread(), /*holds_lock=*/true);
   return {.inode_id = nodes_.get_inode_id(node_id),
           .is_open_for_writing = is_open_for_writing,
-          .kernel_checked_uid =
-              permissions_.find_checked_uid(node_id, request.get_thread(), /*holds_lock=*/true)};
+          .kernel_checked_uid = checked_uid,
+          .requires_ownership = checked_uid == 0U && request.get_caller().uid == 0 &&
+                                !is_visible_in_proc(request.get_thread_id())};
 }
 
 Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, posix::ChangedInode inode,
                                                        AttributeChanges changes) {
   if (is_empty(changes)) co_return map_missing_inode(co_await client_.get_attributes(inode.inode_id));
-  SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(co_await posix::change_attributes(
-                                                   client_, caller, std::move(inode), std::move(changes))));
+  const Result<Attributes> changed =
+      co_await posix::change_attributes(client_, caller, inode, std::move(changes));
+  // The kernel then checks the capabilities when it or the application repeats the call.
+  if (inode.requires_ownership && changed.code() == ErrorCode::kStaleHandle)
+    co_await permissions_.wait_for_installation(nodes_.find_node(inode.inode_id),
+                                                PermissionInstaller::kTimeout);
+  SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(changed));
   files_.update_permissions(attributes);
   co_return attributes;
 }
@@ -119,9 +137,11 @@ Task<Status> FileSystem::set_attributes(Request& request, NodeId node_id, Attrib
     // The kernel also sends an empty SETATTR before a write that clears setuid or setgid.
     const std::optional<SystemCall> call = co_await find_native_call(
         loop_, kernel_, request.get_thread_id(), client_.get_router().get_request_timeout());
-    // For the owner, both clear the same bits.
+    // For the owner, both clear the same bits. No write is possible without a writable handle.
     const Attributes inode{.uid = nodes_.find_state(node_id)->sent_permissions.uid};
-    changes.is_chown = call ? call->is_chown() : request.get_caller().is_owner_or_root(inode);
+    changes.is_chown =
+        call ? call->is_chown()
+             : request.get_caller().is_owner_or_root(inode) || !has_writable_handle(files_, node_id);
   }
   // The kernel applies the size in the reply to an empty SETATTR too.
   if (is_empty(changes) && !S_ISREG(nodes_.find_state(node_id)->sent_permissions.mode))
