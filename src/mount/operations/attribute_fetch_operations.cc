@@ -1,4 +1,6 @@
 // Fetches the attributes for a GETATTR, and verifies the location of a directory's dentry.
+#include <algorithm>
+
 #include "mount/file_system.h"
 #include "mount/procfs/native_call.h"
 #include "mount/procfs/rename_call.h"
@@ -84,7 +86,12 @@ Task<bool> FileSystem::update_directory_path(const Request& request, NodeId node
     co_return true;
   }
   if ((call && !delays_installation) || lookup_history_.is_renaming(thread)) co_return false;
-  co_await mover_.update_path(node_id, DirectoryMover::kCheckPeriod, kPathUpdateTimeout);
+  // An unknown call on an open directory may be an fchdir.
+  const bool may_be_fchdir = !call && std::ranges::any_of(directories_, [&](const auto& handle) {
+    return handle.second->get_inode_id() == attributes.inode_id;
+  });
+  co_await mover_.update_path(node_id, may_be_fchdir ? Duration::zero() : DirectoryMover::kCheckPeriod,
+                              kPathUpdateTimeout);
   co_return is_moving;
 }
 

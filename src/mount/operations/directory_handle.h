@@ -26,6 +26,8 @@ class DirectoryHandle {
 
   DirectoryHandle(EventLoop& loop, InodeId inode_id, InodeId parent_id, StreamFactory open_stream);
 
+  [[nodiscard]] InodeId get_inode_id() const { return inode_id_; }
+
   // Returns at most `max_size` bytes of entries in the kernel's format, and no bytes at the end.
   Task<Result<std::string>> read_entries(std::uint64_t offset, std::size_t max_size);
 
