@@ -19,8 +19,14 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 | A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | A clear error, in part | It passes without a marker. The scan enters the namespaces that a bind mount or descriptor holds, and the lookup gives `EINTR`. Open for a mount process that may not enter them, a namespace of one thread, and a detached tree |
 | The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | Open, as a clear error | The calls give `ESTALE`. Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
 | A locked old parent | `locked-parent-delays-move`, `.hidden-caller` | No fix is possible for `..`; a clear error otherwise | `__d_unalias` gives `ESTALE` unless it gets the old parent's lock, and `..` follows the dentry. A temporary node for an unknown call could become a working directory |
-| A new owner's `fchmod` | `descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` before any request. A `chown` could wait until each mount with an open handle has refreshed the owner |
+| A new owner's `fchmod` | `descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` before any request. A `chown` could wait until each mount with an open handle has refreshed the owner. That needs a protocol: watches cover only the content of regular files |
 | The same without a path | `.unmounted` | Open, as a clear error | No proof exists for a caller without an id. The error ends after 2 s only for a user who has lost no right |
+| An untraceable squashed root's `access` | None | No bug | access(2) warns that its answer can be wrong where the server maps ids, and names FUSE. The call that follows is checked |
+| Its `chdir` | None | Open | Its requests equal those of `stat`, so a refusal would fail `ls -l` of a directory with a private subdirectory. `fuse_permission` sends ACCESS only without `default_permissions`, and then the mount would need the groups of callers that it cannot see |
+| Another user's untraceable `chown` without ids | `untraceable-chown-ignores-owner` | Fixed in part | It failed before. Open while that mount has the file open for writing: a permitted write sends the same SETATTR. Nothing changes then |
+| `fchmod` by an invisible uid 0 without capabilities | `hidden-root-keeps-ownership` | A clear error, in part | It failed before. Open if a reply with the new owner overlaps the call or is discarded, and for a removal from a sticky directory that overlaps the `chown` |
+| `getcwd` after an untraceable `fchdir` | `untraceable-fchdir-keeps-old-path` | Fixed in part | It failed before. Open for `O_PATH`, which sends no OPENDIR, and if the verification takes over 1 s. A refusal then would fail relative calls while an ancestor's set is down |
+| An untraceable path through a wide directory while a set is down | None | A clear error. Open as a loss of availability | [No request distinguishes it from `stat`](caller-inspection.md#telling-a-permission-check-from-stat-without-tracing). No second model has tried to refute that |
 | `link` gives `ENOENT` or stalls; `getfacl` gives `EINVAL` | `link-*`, `unmapped-acl-entry-gives-einval.getfacl` | Open | Not attempted again |
 
 ## Attempts to refute
