@@ -17,7 +17,7 @@ while the store and the revived set were down, and confirmed a file that was los
 ## Cost
 
 The store's confirmation rides on the heartbeat replies, which every member gets, so a new leader needs no round trip. A request costs two comparisons of times.
-While the store is down, a degraded leader sends one request every 5 s to its last witness, and at most 16 a second while it has none, whatever the number of sets.
+While the store is down, each leader sends one request every 5 s to its last witness, and at most 16 a second while it has none, whatever the number of sets.
 
 `TwoRestartedProcessesContinueWithoutTheThird` read from two members of the only set without a store. Those members have the same inputs as the revoked ones above.
 It now requires that they elect a leader without the store, and reads once the store runs.

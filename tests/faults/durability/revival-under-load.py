@@ -1,8 +1,8 @@
 """Two members of a set are erased while mounts and library clients publish files. The store's members restart during
 the recovery. Earlier clients must get no answer afterwards, not even from a cache, and their locks must end.
-Each acknowledged file must be intact, unless fsck or /lost+found has it. With --control, the store keeps running.
+Each acknowledged file must be intact, at the latest once it is accepted. With --control, the store keeps running.
 """
-# Properties: seconds=45
+# Properties: seconds=20
 import collections
 import errno
 import fcntl
@@ -43,9 +43,10 @@ def check_promise():
     for (name, publish), directory in itertools.product(publishers.items(), directories):
         start_thread(publish_until_error, publish, f"{directory}/{name}", sizes, last_results)
     require_within(lambda: read_file(cached_path) and len(sizes) > 500, 60, "the load")
-    # The leader has every acknowledged change.
     survivor, *lost_members = (cluster[name] for name in cluster.list_members(2))
-    cluster.stop_nodes(*(node.name for node in lost_members))
+    lost_members[0].stop()
+    client.publish_file(directories[1] + "/barrier")  # From here on, the survivor has every acknowledged change.
+    lost_members[1].stop()
     cluster.revive_set(2, survivor, lost_members)
     for node in [] if IS_CONTROL else cluster.list_store_members():
         node.stop()
