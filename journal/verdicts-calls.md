@@ -6,7 +6,7 @@
 | A split write tears a chunk | `unaligned-buffer-tears-chunk` | Fixed. Open for two writes of which one is asynchronous or untraceable, and no bug if they are asynchronous with `O_DIRECT` | [split-calls.md](split-calls.md) |
 | An append lands inside a long one | `large-appends-interleave.hidden-caller`, `asynchronous-appends-interleave` | Fixed. Open for a vectored call that is untraceable, or synchronous and not decoded | The same |
 | A split or cached read mixes two versions | `unaligned-buffer-tears-chunk.read`, `untraceable-read-mixes-two-writes` | No bug | ext4, below. P1 to P6 promise nothing about a read that overlaps a write |
-| A ring in the program's memory repeats a range | `unmapped-ring-loses-position` | A clear error, except with `O_DIRECT` | 69df01d7 read `a` twice |
+| A ring in the program's memory repeats a range | `unmapped-ring-loses-position` | Open | [The rule that gave an error](bug-unmapped-ring-fails-aio.md) also failed correct programs |
 | `io_uring` does not advance the position | `io-uring-position-never-advances`, `io-uring-reads-quiet-file` | No fix is possible on a direct handle. Both tests get `EIO`. The silent cases are open | Below |
 | A plain call repeats the range of an `io_uring` call | `plain-call-repeats-io-uring-range` | A clear error | [The second review](#a-second-models-review) |
 | An untraceable `RWF_NOAPPEND` write appends | `untraceable-noappend-write-appends` | No fix is possible | Below |
@@ -31,8 +31,8 @@ One process alternated two versions of a range for 1.5 s, and another read it wi
 `fuse_direct_write_iter` passes every asynchronous call to `fuse_direct_IO`, which advances only a local copy of `ki_pos`. Reads behave alike. No reply carries a position.
 A cached handle would advance it, but the mode is fixed at `open`, and cached handles split writes and can return padding.
 
-Failing every asynchronous repetition would also refuse explicit offsets, which three tests require. So that rule applies only where the entry cannot be read:
-the process has a ring that it has not mapped, and the range starts at a descriptor's position. An untraceable caller and a reused entry stay silent.
+Failing every asynchronous repetition would also refuse explicit offsets, which three tests require.
+So a ring in the program's own memory, an untraceable caller and a reused entry stay silent.
 
 ## `RWF_NOAPPEND`
 

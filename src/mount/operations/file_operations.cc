@@ -82,8 +82,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   SHOAL_CO_ASSIGN(const Bytes content, map_missing_inode(co_await read_content(*handle, offset, length)));
   if (request.is_answered()) co_return {};
   const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
-  const DirectTransfer transfer{read.thread_id, read.inode_id,      offset,
-                                content.size(), /*is_write=*/false, handle->open_flags};
+  const DirectTransfer transfer{read.thread_id, read.inode_id, offset, content.size(), /*is_write=*/false};
   SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer));
   if (request.is_answered()) co_return {};
   SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
@@ -115,8 +114,8 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
   write.is_append |= cache.is_unknown_offset(write.offset);
   write.is_ambiguous = write.arrival.may_append && !write.is_append;
   if (!write.is_append && !write.is_in_page_cache) {
-    const DirectTransfer transfer{write.thread_id,   inode_id,         write.offset, write.content.size(),
-                                  /*is_write=*/true, handle.open_flags};
+    const DirectTransfer transfer{write.thread_id, inode_id, write.offset, write.content.size(),
+                                  /*is_write=*/true};
     SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
   }
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
@@ -126,8 +125,10 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
   if (write.is_append) {
     // The kernel makes even an asynchronous append wait, because it extends the file.
     call = co_await find_system_call(loop_, write.thread_id, kRequiredCallTimeout);
+    if (!call) call = co_await find_call_unless_busy(loop_, write.thread_id, kPreemptedCallerTimeout);
   } else if (inspects_overwrite) {
-    const Duration timeout = write.is_ambiguous || !handle.has_unidentified_write ? kRequiredCallTimeout : 0s;
+    const Duration timeout =
+        write.is_ambiguous || !handle.has_unidentified_write ? kPreemptedCallerTimeout : 0s;
     call = co_await find_call_unless_busy(loop_, write.thread_id, timeout);
   }
   if (call && !is_write_to_file(*call, write.thread_id, file_id)) call.reset();

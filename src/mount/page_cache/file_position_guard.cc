@@ -1,6 +1,5 @@
 #include "mount/page_cache/file_position_guard.h"
 
-#include <fcntl.h>
 #include <linux/io_uring.h>
 
 #include <algorithm>
@@ -11,7 +10,6 @@
 #include "mount/procfs/address_space.h"
 #include "mount/procfs/call_segments.h"
 #include "mount/procfs/caller_memory.h"
-#include "mount/procfs/descriptor_table.h"
 #include "mount/procfs/registered_files.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_activity.h"
@@ -68,12 +66,15 @@ bool may_cause_transfer(const DirectTransfer& transfer, const io_uring_sqe& entr
   return !has_offset(entry) || (transfer.offset >= entry.off && transfer.offset - entry.off < entry.len);
 }
 
-// True if the newest entry of `queue` that may have caused `transfer` has the offset -1.
-bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, ino_t ring_id,
-                               const SubmissionQueue& queue) {
+// In ascending order of evidence.
+enum class SearchResult : std::uint8_t { kNoEntry, kEntryForUnknownFile, kEntryForFile };
+
+// Returns kNoEntry unless the newest entry of `queue` that may have caused `transfer` has the offset -1.
+SearchResult search_submission_queue(const DirectTransfer& transfer, FileId file_id, ino_t ring_id,
+                                     const SubmissionQueue& queue) {
   std::vector<io_uring_sqe> entries = sort_newest_first(queue);
   std::erase_if(entries, [&](const io_uring_sqe& entry) { return !may_cause_transfer(transfer, entry); });
-  if (std::ranges::all_of(entries, has_offset)) return false;
+  if (std::ranges::all_of(entries, has_offset)) return SearchResult::kNoEntry;
   const bool has_explicit_entry = std::ranges::any_of(entries, has_offset);
   std::optional<RegisteredFiles> registered_files;
   const auto source = std::ranges::find_if(entries, [&](const io_uring_sqe& entry) {
@@ -86,40 +87,27 @@ bool has_call_at_file_position(const DirectTransfer& transfer, FileId file_id, i
            (has_offset(entry) ||
             find_descriptor_position(transfer.thread_id, entry.fd).value_or(UINT64_MAX) <= transfer.offset);
   });
-  return source != entries.end() && !has_offset(*source);
+  if (source == entries.end() || has_offset(*source)) return SearchResult::kNoEntry;
+  const bool is_file_known =
+      (source->flags & IOSQE_FIXED_FILE) == 0 || (registered_files && registered_files->is_known());
+  return is_file_known ? SearchResult::kEntryForFile : SearchResult::kEntryForUnknownFile;
 }
 
-// A ring in the program's own memory has no known address. Databases repeat explicit offsets with O_DIRECT.
-bool may_have_unmapped_call_at_file_position(const DirectTransfer& transfer, FileId file_id,
-                                             const std::map<ino_t, SubmissionQueue>& mapped_queues) {
-  if ((transfer.open_flags & O_DIRECT) != 0) return false;
-  const pid_t thread_id = transfer.thread_id;
-  const std::map<int, std::string> targets = list_descriptor_targets(thread_id);
-  const auto is_unmapped_ring = [&](const auto& target) {
-    return target.second == kRingMappingName &&
-           !mapped_queues.contains(get_descriptor_file_id(thread_id, target.first).second);
-  };
-  if (std::ranges::none_of(targets, is_unmapped_ring)) return false;
-  bool has_descriptor = false;
-  for (const auto& [descriptor, target] : targets) {
-    if (get_descriptor_file_id(thread_id, descriptor) != file_id) continue;
-    if (find_descriptor_position(thread_id, descriptor) == transfer.offset) return true;
-    has_descriptor = true;
-  }
-  // The position of a registered file is unknown.
-  return !has_descriptor;
+bool has_mapped_entries(pid_t thread_id, ino_t ring_id) {
+  return std::ranges::any_of(list_mappings(thread_id), [&](const Mapping& mapping) {
+    return mapping.name.ends_with(kRingMappingName) && mapping.file_id.second == ring_id &&
+           mapping.file_offset == IORING_OFF_SQES;
+  });
 }
-
-enum class SearchResult : std::uint8_t { kNoEntry, kEntryAtFilePosition, kUnmappedQueue };
 
 SearchResult search_submission_queues(const DirectTransfer& transfer, FileId file_id) {
-  const std::map<ino_t, SubmissionQueue> queues = read_submission_queues(transfer.thread_id);
-  for (const auto& [ring_id, queue] : queues) {
-    if (has_call_at_file_position(transfer, file_id, ring_id, queue))
-      return SearchResult::kEntryAtFilePosition;
+  SearchResult max_result = SearchResult::kNoEntry;
+  for (const auto& [ring_id, queue] : read_submission_queues(transfer.thread_id)) {
+    const SearchResult result = search_submission_queue(transfer, file_id, ring_id, queue);
+    // After a concurrent munmap, `queue` can be a copy of unrelated memory.
+    if (result > max_result && has_mapped_entries(transfer.thread_id, ring_id)) max_result = result;
   }
-  return may_have_unmapped_call_at_file_position(transfer, file_id, queues) ? SearchResult::kUnmappedQueue
-                                                                            : SearchResult::kNoEntry;
+  return max_result;
 }
 
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
@@ -156,8 +144,8 @@ Task<bool> FilePositionGuard::is_at_outdated_position(EventLoop& loop, KernelCal
   };
   const auto result = static_cast<SearchResult>(co_await kernel.call_as_application(search));
   if (result == SearchResult::kNoEntry) co_return false;
-  if (!call) call = co_await find_call_unless_busy(loop, transfer.thread_id, kRequiredCallTimeout);
-  co_return !has_correct_offset(follows_asynchronous_call && result == SearchResult::kEntryAtFilePosition);
+  if (!call) call = co_await find_call_unless_busy(loop, transfer.thread_id, kPreemptedCallerTimeout);
+  co_return !has_correct_offset(follows_asynchronous_call && result == SearchResult::kEntryForFile);
 }
 
 bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id) {

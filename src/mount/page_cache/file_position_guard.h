@@ -3,8 +3,8 @@
 //
 // Recent kernels do not advance the position after an asynchronous call on a direct handle. The request
 // equals one with an explicit offset, so the guard looks for the call's entry in the process's submission
-// queues. If the process has not mapped a queue, any repetition at the file position fails, except with
-// O_DIRECT.
+// queues. No call fails unless a queue has an entry with offset -1. A queue in the program's own memory has
+// no known address, so it is not searched.
 #pragma once
 
 #include "mount/kernel/kernel_caller.h"
@@ -18,7 +18,6 @@ struct DirectTransfer {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   bool is_write = false;
-  int open_flags = 0;
 };
 
 // False if the kernel has that defect, and the mount may not trace the thread.

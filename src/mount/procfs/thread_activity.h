@@ -11,6 +11,8 @@ namespace shoal {
 
 // For a request that fails, or is not atomic, unless its call is identified.
 constexpr Duration kRequiredCallTimeout = 1s;
+// For find_call_unless_busy. It expires only if the caller gets almost no CPU time.
+constexpr Duration kPreemptedCallerTimeout = 30s;
 
 // True if the thread has ended, or sleeps in a kernel function that does not belong to FUSE. Its unanswered
 // requests are then asynchronous. False if that is unknown.

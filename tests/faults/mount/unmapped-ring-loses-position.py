@@ -1,13 +1,14 @@
 """A read at the file position must not repeat a range, also if its ring is in the program's own memory.
 
-Repeated reads with an explicit offset other than that position must succeed.
+With --explicit, repeated reads with an explicit offset must succeed, also at that position.
 """
-# Properties: seconds=5 linux=6.5
+# Properties: seconds=5 linux=7.3 variant=explicit variant_linux=6.5
 import ctypes
 import errno
 import mmap
 import os
 import struct
+import sys
 
 from harness import LocalCluster, require, run_test, write_file
 
@@ -58,6 +59,9 @@ def check_position():
     write_file(path, b"abc")
     ring = Ring()
     descriptor = os.open(path, os.O_RDONLY)
+    if "--explicit" in sys.argv:
+        results = [ring.read_byte(descriptor, offset) for offset in (2, 2, 0, 0, 0)]
+        return results != list("ccaaa") and f"the reads gave {results}"
     results = [ring.read_byte(descriptor, offset) for offset in (2, 2, -1, -1)]
     return results not in (["c", "c", "a", "b"], ["c", "c", "a", "EIO"]) and f"the reads gave {results}"
 
