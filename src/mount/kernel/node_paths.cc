@@ -16,6 +16,17 @@ namespace shoal {
 
 using std::filesystem::path;
 
+namespace {
+
+// A loop device's minor number differs from its index if the module parameter max_part is set.
+std::string find_block_device_path(dev_t device) {
+  std::error_code error;
+  const path link = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
+  return "/dev" / std::filesystem::read_symlink(link, error).filename();
+}
+
+}  // namespace
+
 std::string make_private_name(NodeId node_id) { return fmt::format("{:0{}}", node_id, kMaxNameLength + 1); }
 
 std::optional<NodeId> parse_private_name(std::string_view name) {
@@ -68,7 +79,7 @@ FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
 FileDescriptor open_new_mount(int fuse_device, dev_t file_system_device) {
   const bool has_block_device = major(file_system_device) != 0;
   const std::string value =
-      has_block_device ? fmt::format("/dev/loop{}", minor(file_system_device)) : std::to_string(fuse_device);
+      has_block_device ? find_block_device_path(file_system_device) : std::to_string(fuse_device);
   // A block device's second mount must be as writable as its first.
   for (const char* access_flag : {"rw", "ro"}) {
     const FileDescriptor context(::fsopen(has_block_device ? "fuseblk" : "fuse", FSOPEN_CLOEXEC));
