@@ -87,6 +87,7 @@ void CachedFile::adopt_pages(std::uint64_t page_version) {
   const PageRange pages = get_kernel_pages(0, file_.attributes.size + 1);
   file_.kernel_file.get_pages().add_pages(pages);
   file_.add_writable_pages(pages);
+  file_.update_padded_page(pages, file_.attributes.size, std::nullopt);
 }
 
 Task<Result<Bytes>> CachedFile::read_content(OpenFile& file, std::uint64_t offset, std::size_t length) {

@@ -43,6 +43,14 @@ void FileState::add_writable_pages(PageRange pages) {
   update_watchdog_entry();
 }
 
+void FileState::update_padded_page(PageRange pages, std::uint64_t content_end,
+                                   std::optional<pid_t> thread_id) {
+  if (intersects(pages, padded_page)) padded_page = {};
+  if (is_empty(get_padding(content_end))) return;
+  padded_page = get_kernel_pages(content_end, 1);
+  padded_page_thread_id = thread_id;
+}
+
 void FileState::update_watchdog_entry() {
   kernel_file.set_size_use({.has_readers = handles.readable != 0,
                             .has_appenders = has_appenders(),

@@ -46,6 +46,8 @@ struct FileState {
   // Before a greater `size`, the kernel must have no page from the former size on.
   void set_size(std::uint64_t size);
   void add_writable_pages(PageRange pages);
+  // Records that the kernel has, or is about to get, `pages` with content up to `content_end`.
+  void update_padded_page(PageRange pages, std::uint64_t content_end, std::optional<pid_t> thread_id);
   // Call it after a change of the handles or of has_appended.
   void update_watchdog_entry();
 
@@ -58,7 +60,6 @@ struct FileState {
   [[nodiscard]] bool is_truncating_file() const { return activities.has_activity(Activity::kTruncation); }
   // True while a change by this mount may modify `pages`, or move the end of the file out of them.
   [[nodiscard]] bool is_changing_pages(PageRange pages) const;
-  [[nodiscard]] bool may_have_padded_page() const { return kernel_file.may_have_pages(padded_page); }
   // Returns the pages of the unanswered READs.
   [[nodiscard]] PageRanges get_locked_pages() const;
 
@@ -81,6 +82,8 @@ struct FileState {
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content;
   PageRange writable_pages;  // Includes every page that a mapping can have modified.
   PageRange padded_page;     // The last page that was filled with both content and padding.
+  // The thread that may have to mark padded_page as valid after the reply to its READ.
+  std::optional<pid_t> padded_page_thread_id;
   bool has_filled = false;
   bool may_have_changed = false;  // Since the file was opened.
   bool has_appended = false;      // Neither fcntl nor RWF_APPEND shows in the flags of open.

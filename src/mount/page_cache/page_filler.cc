@@ -29,6 +29,9 @@ Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, std::uint6
   NodePages& node = file_.kernel_file.get_pages();
   Fill fill{request, file, PageRange(offset, offset + length), kFirstRemovalTimeout};
   file_.has_filled = true;
+  if (const pid_t thread_id = request.get_thread_id();
+      thread_id != 0 && thread_id == file_.padded_page_thread_id)
+    file_.padded_page_thread_id.reset();
   const auto pending = file_.pending_fills.insert(file_.pending_fills.end(), {fill.pages, &request});
   const absl::Cleanup finish = [&] { file_.pending_fills.erase(pending); };
   TaskScope stall_check;
@@ -206,8 +209,9 @@ Status PageFiller::send_content(Fill& fill, Bytes content) {
       growth_.add_clipped_pages(pages & get_kernel_pages(size));
     }
   }
-  if (const PageRange padding = get_padding(pages.lower() + content.size()); !is_empty(padding))
-    file_.padded_page = get_kernel_pages(padding.lower(), 1);
+  // The reply itself makes the pages of read-ahead valid.
+  file_.update_padded_page(pages, pages.lower() + content.size(),
+                           is_read_ahead(pages) ? std::nullopt : std::optional(fill.request.get_thread_id()));
   fill.request.send_reply(fuse_reply_buf, content.data(), content.size());
   return {};
 }

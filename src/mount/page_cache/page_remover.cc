@@ -72,22 +72,25 @@ Task<> PageRemover::wait_for_writeback(PageRanges pages) {
 }
 
 Task<> PageRemover::evict_padded_page(PageRanges pages) {
-  const PageRange page = file_.padded_page;
   // Before a direct write, the kernel itself removes the page.
-  if (!intersects(pages, page) || !file_.may_have_padded_page() || file_.handles.writable != 0 ||
-      file_.loop.now() < next_eviction_time_)
-    co_return;
+  if (file_.handles.writable != 0 || file_.loop.now() < next_eviction_time_) co_return;
   Notifier finished(file_.loop);
   const auto evict_page = [&]() -> Task<> {
-    // A page that has not been valid yet may belong to a reader that has yet to apply its reply.
-    for (bool was_valid = false; file_.kernel_file.may_have_pages(page);) {
+    // The removal would wait for these READs too, and then take the page from their readers.
+    const PageRanges tail = pages & get_kernel_pages(file_.get_size());
+    const std::uint64_t sequence = file_.activities.get_last_sequence();
+    while (file_.activities.has_activity(Activity::kFill, tail, sequence)) co_await file_.changed.wait();
+    std::optional<pid_t>& thread_id = file_.padded_page_thread_id;
+    while (intersects(pages, file_.padded_page) && file_.kernel_file.may_have_pages(file_.padded_page)) {
+      const PageRange page = file_.padded_page;
+      const bool is_reply_applied = !thread_id || has_applied_reply(*thread_id);
       const std::string content = co_await file_.kernel.retrieve_content(file_.inode_id, {page.lower(), 1});
-      if (content.empty() && was_valid) break;
+      if (content.empty() && is_reply_applied) break;
       if (content.empty()) {
         co_await sleep_for(file_.loop, kProofPollInterval);
         continue;
       }
-      was_valid = true;
+      if (page == file_.padded_page) thread_id.reset();
       const bool is_called = co_await probe_.evict_unreferenced_pages(page);
       if (!is_called) break;
     }

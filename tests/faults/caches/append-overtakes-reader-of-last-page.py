@@ -2,36 +2,98 @@
 
 A pipe keeps the same reference as a sendfile call that is preempted between its lookup of the page and of the size.
 """
-# Properties: seconds=3 timeout=170 linux=6.16
+# Properties: seconds=12 timeout=170 linux=6.16
+import ctypes
+import mmap
 import os
 import time
 
 from harness import LocalCluster, require_timing, run_test, write_file
 
 EVICTION_TIMEOUT_SECONDS = 0.2
+SHORT_WATCH_MARGIN_SECONDS = 0.2
+SYS_CACHESTAT = 451
 
 
-def measure_append_seconds(descriptor):
-    start_time = time.monotonic()
-    os.write(descriptor, b"x")
-    return time.monotonic() - start_time
+class FollowedFile:
+    def __init__(self, written_path, read_path):
+        write_file(written_path, b"x")
+        self.read_path, self.size = read_path, 1
+        self.appender = os.open(written_path, os.O_WRONLY | os.O_APPEND)
+        self.open_reader()
+
+    def open_reader(self):
+        self.open_time = time.monotonic()
+        self.reader = os.open(self.read_path, os.O_RDONLY)
+
+    def splice_content(self):
+        """Returns a pipe that refers to the file's pages until it is read."""
+        pipe_output, pipe_input = os.pipe()
+        assert os.sendfile(pipe_input, self.reader, 0, self.size + 100) == self.size
+        return pipe_output
+
+    def fill_pages(self):
+        assert os.read(self.splice_content(), self.size) == b"x" * self.size
+
+    def count_cached_pages(self):
+        byte_range, counts = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+        assert ctypes.CDLL(None).syscall(SYS_CACHESTAT, self.reader, byte_range, counts, 0) == 0
+        return counts[0]
+
+    def measure_append_seconds(self, length=1):
+        start_time = time.monotonic()
+        self.size += os.write(self.appender, b"x" * length)
+        return time.monotonic() - start_time
+
+    def append_without_timeout(self, length=1):
+        """After a timeout the mount suspends its evictions, so one with no reader is a failure if it always occurs."""
+        require_timing(self.measure_append_seconds(length) < EVICTION_TIMEOUT_SECONDS, "an eviction may have timed out")
 
 
-def check_append():
+def append_to_unreferenced_page(file):
+    file.append_without_timeout()
+
+
+def append_to_reclaimed_page(file):
+    os.posix_fadvise(file.reader, 0, 0, os.POSIX_FADV_DONTNEED)
+    file.append_without_timeout()
+
+
+def append_after_referenced_full_page(file):
+    file.append_without_timeout(mmap.PAGESIZE - file.size)
+    file.splice_content()
+    file.append_without_timeout()
+
+
+def reopen_with_cached_page(file):
+    os.close(file.reader)
+    time.sleep(0.5)  # RELEASE is asynchronous.
+    file.open_reader()
+    require_timing(file.count_cached_pages() != 0, "the kernel has not kept the page")
+
+
+def list_violations():
     cluster = LocalCluster(3)
-    written_path, read_path = (cluster.mount_volume() + "/file" for _ in range(2))
-    write_file(written_path, b"x")
-    appender, reader = os.open(written_path, os.O_WRONLY | os.O_APPEND), os.open(read_path, os.O_RDONLY)
-    pipe_output, pipe_input = os.pipe()
-    # After a failed eviction of the unreferenced page, the mount would not wait in the last step.
-    for size in range(1, 4):
-        os.sendfile(pipe_input, reader, 0, 100)
-        assert os.read(pipe_output, 100) == b"x" * size
-        require_timing(measure_append_seconds(appender) < EVICTION_TIMEOUT_SECONDS, "an eviction may have timed out")
-    os.sendfile(pipe_input, reader, 0, 100)
-    os.fstat(reader)  # Its new modification time must not make the kernel remove the page.
-    seconds = measure_append_seconds(appender)
-    return seconds < EVICTION_TIMEOUT_SECONDS and f"the append returned while a reader had the page: {seconds=:.3f}"
+    mount_points, violations = [cluster.mount_volume() for _ in range(2)], []
+    for prepare_file in (
+        append_to_unreferenced_page,
+        append_to_reclaimed_page,
+        append_after_referenced_full_page,
+        reopen_with_cached_page,
+    ):
+        name = prepare_file.__name__
+        file = FollowedFile(*(f"{mount_point}/{name}" for mount_point in mount_points))
+        if prepare_file != reopen_with_cached_page:
+            time.sleep(2.5)  # A watch gets its long term after 2 s. Its expiry would remove the page.
+        file.fill_pages()
+        prepare_file(file)
+        file.splice_content()
+        os.fstat(file.reader)  # Its new modification time must not make the kernel remove the page.
+        if (seconds := file.measure_append_seconds()) < EVICTION_TIMEOUT_SECONDS:
+            open_seconds = time.monotonic() - file.open_time
+            require_timing(not SHORT_WATCH_MARGIN_SECONDS < open_seconds < 2, "a short watch may have expired")
+            violations.append(f"after {name}, an append returned while a reader had the page: {seconds=:.3f}")
+    return violations
 
 
-run_test(check_append)
+run_test(list_violations)

@@ -29,6 +29,7 @@ def check_position():
     holder, toucher = cluster.add_mount(), cluster.add_mount()
     reader = cluster.add_mount(config=cluster.write_client_config("8s"))
     output = os.open(holder.path + "/file", os.O_CREAT | os.O_RDWR)
+    os.link(holder.path + "/file", holder.path + "/link")  # The kernel would discard the reply for a single name.
     os.ftruncate(output, SIZE)
     mapping = mmap.mmap(output, SIZE)
     assert mapping[0] == 0
