@@ -51,12 +51,36 @@ The mount used to infer the kernel's attribute version, to predict whether a sho
 
 | Option | Result |
 |---|---|
-| Evict the page with `POSIX_FADV_DONTNEED`, which skips a referenced one, before another client's change (chosen) | An append waits for a reference to the page, as `append-overtakes-reader-of-last-page` shows with a pipe. The gain in zeros is not measured |
+| Evict the page with `POSIX_FADV_DONTNEED`, which skips a referenced one, before another client's change (chosen) | An append waits for a reference to the page, as `append-overtakes-reader-of-last-page` shows with a pipe. [The gain](#reproducing-the-zeros) is measured below |
 | If a mapping or pipe keeps the page, write the new bytes through an internal cached descriptor | Rejected on paper. `inotify` would report `IN_CLOSE_WRITE`, on which pipelines take a file for complete |
 | In that case, keep the old size and fail reads until the last close | Rejected on paper. No program could map a growing file |
 | Refuse the page while this mount has a direct writable handle | Rejected on paper. `write` followed by `mmap` or `sendfile` would fail |
 
 So the eviction gives up after 200 ms, and is not tried again for 10 s. That timeout proves nothing, and [the known issue stays](verdicts-size.md) for those cases.
+
+## Reproducing the zeros
+
+Random preemption rarely hits the race. `tests/faults/workloads/preempt_tail_reader.c` reads the preempted reader's kernel stack, and appends only if it is in `filemap_get_pages`.
+It needs a preemptible kernel, so no test of the suite runs it. These are reads with zeros per append, on an emulated 6.1 with `preempt=full`, in runs of 4 s on a quiet file of one byte.
+
+| Case | 69df01d7 | With the eviction |
+|---|---|---|
+| Another mount appends, and the reader is preempted for up to 100 ms | 9 of 25 | 0 of 21, and 0 of 32 later |
+| The same for up to 400 ms | 5 of 8 | 6 of 10 |
+| 100 ms, and the page is mapped | 0 of 7 | 7 of 14 |
+| 100 ms, and the reader's mount appends | 4 of 8 | 5 of 15 |
+
+The first version of the eviction had these faults. Each false timeout stalled a writer for 200 ms, and suspended the eviction for 10 s.
+
+| Fault | Correction |
+|---|---|
+| Pages that were kept from an earlier `open` had no padded page | Their adoption records it |
+| It waited for a page that the kernel had removed | It waits only until the READ's thread has applied the reply |
+| It tried to evict a page that had been refilled completely, and that a reader held while it waited for the next | A fill without padding clears the record |
+| A `stat` that was answered before a fill could remove that page afterwards (from reading) | The kernel discards the reply for any changed file that has had pages |
+| It missed a READ that was in progress (from reading) | It first waits for those of the last page |
+
+Beside a loop of `sendfile`, the slowest append took 305 ms in 4 s before, and 48 ms in 15 s afterwards. For a reader outside the mount's PID namespace it stays 0.3 s.
 
 ## Mistakes
 
@@ -79,5 +103,7 @@ For 50 publishes, 50 reads and 50 rewrites of small files, `strace` of the mount
 | Test | Change |
 |---|---|
 | `caches/failed-lowering-gives-zeros.locked` | It required the deleted inference to succeed. It now requires `EBUSY` for the last page while the root is locked, and the exact size afterwards |
+| `caches/stalled-lseek-uses-unknown-size` | Its file has a second name, because `lseek` no longer waits for a page otherwise |
+| `caches/append-overtakes-reader-of-last-page` | It has three more cases. Its first case has one preparatory append instead of three |
 | `mount/local-truncation-gives-zero-pages` | It no longer ignores zeros beside a truncation that takes over 50 ms |
 | `TruncationTrackerTest.WaitsForTheReplyAndThenForARunnableCaller` | It checked a deleted timeout. `WaitsForTheReply` and `KernelSizeTest` replace it |

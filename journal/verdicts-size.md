@@ -12,14 +12,47 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | A paused mount without a path gives zeros | `concurrent-sendfile-passes-truncated-end.paused`, `failed-lowering-gives-zeros.locked` | Fixed, or `EBUSY` | The inference of the attribute version is deleted. The first test usually passed before |
 | A stalled `chmod` restores an old size on a mount without a path | `stalled-chmod-restores-old-size` | Fixed | The append is acknowledged only after a proof and another raise |
 | Invisible callers leave a shrunk file unreadable | `unreachable-file-fails-cached-reads`, `hidden-link-leaves-file-unreadable` | Fixed | Their GETATTR no longer changes the size |
-| Zeros at an end that another client extends | `append-overtakes-reader-of-last-page` | Fixed if the page can be evicted | The test checks the wait for a reference, and fails without the fix. The zeros themselves were not reproduced. See [the design](kernel-size.md#the-padded-last-page) |
-| Zeros at an end that the same mount extends | None | No fix is possible with direct handles | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would fail `mmap` after `write` |
+| Zeros at an end that another client extends | `append-overtakes-reader-of-last-page` | Fixed if the page can be evicted | The test checks the wait for a reference, and fails without the fix. A reader that stays preempted for over 200 ms [still gets zeros](kernel-size.md#reproducing-the-zeros), which is open |
+| Zeros at an end that the same mount extends | None | Open | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
 | The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | Open | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs |
 | The position after an append that another overtakes | `append-position-omits-remote-append` | No fix is possible | `fuse_direct_io` adds the reply's count to the offset that it read before any request. The only other reply is an error, which would fail every shared log |
-| `SEEK_END` stalls until the watch has expired | `stalled-lseek-uses-unknown-size` | No fix is possible | It reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised. Discarding the reply would remove this test's wait for a page, but not a preemption |
+| `SEEK_END` stalls until the watch has expired | `stalled-lseek-uses-unknown-size` | No fix is possible | It reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised. That verdict covers a preemption. The test's wait for a page is gone where the kernel discards the reply, and open for a file with several names or a writable handle |
 | A SETATTR stalls likewise | None | No fix is possible | `fuse_do_setattr` calls `i_size_write` whatever the attribute version |
 | A mount is frozen with its watchdog | `frozen-mount-serves-old-pages` | No fix is possible | A load from a mapped page runs no code of the mount. A server cannot tell a frozen mount from a dead host, and must not wait for that |
 | A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. The watchdog could copy and acknowledge that WRITE for the mount. That is not built |
 | The watchdog is late with many files or pages | None | Open | Not attempted |
 | `AT_STATX_DONT_SYNC` gives old times | None | No bug | The flag asks for the cached values |
 | It gives 2 PiB | `unsynced-statx-gives-unknown-size` | No fix is possible | It reports `i_size` without a request. `filemap_splice_read` reports the end of the file from the same field, which must therefore exceed every size that the file may have by now |
+
+## Check by a second model
+
+It read the mount's code and the kernel's `sync` with the patch that adds `SB_I_NO_DATA_INTEGRITY`. For the other kernel functions it relied on the rows above.
+
+| Verdict | Attempt | Result |
+|---|---|---|
+| The position after an append | A reply of 0 or `EINTR` to make the caller repeat; an `lseek` through `pidfd_getfd` | It stands. Not every program repeats, and the `lseek` races with the caller's next call |
+| A stalled `SEEK_END` | Discard the reply, so that the caller waits for no page | Refuted in part. The test's stall no longer occurred, and it now gives the file a second name. It stands for a preemption |
+| A stalled SETATTR | Reply with the unknown size, and shrink afterwards | It stands. The raise of the size would expose cached padding, and each `chmod` would make the next append fail |
+| A frozen mount | Wait for its acknowledgement | It stands. A dead host would block the file for good |
+| 2 PiB from `statx` | Raise the size by one byte only | It stands. That size is wrong too, and `sendfile` beyond it would end early |
+| Zeros beside the same mount's append | The mount answers the READ of that page, and can refuse it | Refuted: it is a trade-off. The zeros [were reproduced](kernel-size.md#reproducing-the-zeros), and the row is open |
+| `sync` with the barrier | Each step of `sync`: `s_umount`, `sync_inodes_sb`, `sync_fs` and the block devices | It stands. The flag removes the only wait for a `fuse` mount. No test exists |
+
+| Changed test | Result |
+|---|---|
+| `failed-lowering-gives-zeros.locked` | It still rejects every zero. A right answer became `EBUSY` while the root is locked, which the README lists |
+| `TruncationTrackerTest` | Nothing checked `stat` beside a stalled truncation any more. `stalled-truncation-gives-old-size` now does, with a stall of 1 s |
+| `old-name-lookup-disturbs-mount` | The plain variant is as strict. `.hidden-mount` checks the mount in two more cases, and accepts the `EINTR` that the plain one reports |
+| The seven tests whose markers were deleted, and `local-truncation-gives-zero-pages.hidden-caller` | Each passed 12 of 12 runs, at load averages up to 200 |
+
+Two mounts ran these workloads for 4 s each on Linux 7.3, once with 69df01d7 and once with the redesign. LMDB and a mount without `CAP_SYS_ADMIN` were not run.
+
+| Workload | Callers in the mounts' PID namespace | Callers outside it |
+|---|---|---|
+| A reader follows an appender, also with `sendfile` | No error. False [timeouts of the eviction](kernel-size.md#reproducing-the-zeros) are fixed | No error. Stalls of 0.3 s remain |
+| Rotation by copy and truncation; SQLite with a journal or WAL | No error | No error |
+| `echo > file` on both, beside `cat` and a copy | No error. Stalls of 0.2 s are new, for a file in the root | 26% of the writes gave `EBUSY`, and 10% before. A stall of 1 s is new |
+| One mount writes and maps a file, and the other truncates it | No error | **Open regression.** Within about 30 writes, calls stalled for 3 s and a load below the smaller size failed. Before, the longest stall was 0.2 s |
+
+In that last case the writer holds the inode's lock and waits for the page, whose READ waits for that lock as its proof. The faulting thread locks the page again
+after each failed READ, so all three fail. The deleted timeout of 100 ms broke that cycle. For appends, a `statx` before each raise might keep the proof independent of the lock.
