@@ -47,6 +47,17 @@ It is raised at the confirmation and not by the candidate, so every election tha
 **Drains and revivals** forgot the elections, so the absent member was erased with the last copy (`dropped-entries-of-former-set`, `.revived`).
 The record of a removed set and the membership of a revival now keep them.
 
+**Dropped entries that involved another set.** A confirmation starts no recovery. Both cases below were reproduced with a restored disk.
+
+| Dropped | Effect | Remedy |
+|---|---|---|
+| A finished outgoing move (`confirmation-drops-move`) | Two sets claimed its slots. `fsck --repair` left that fault, and a forced recovery did not advance, so the volume stayed fenced | The set adopts the recorded move, as a revived one does. It serves before it has the layout, so a client with an older one can still write to those slots |
+| Half of a rename (`confirmation-splits-rename`) | The file has two names and one link. After the removal of the old name, the new one gave `EIO` | Open. An earlier `fsck --repair` prevents it (`.repaired`) |
+
+A recovery after every confirmation was rejected on paper. Most confirmations lose nothing, but it would evict every client, mark intact sparse files,
+and stop the volume while any other set waits. The set could instead free no file until a check has passed. That is not built.
+A dropped incoming move, and a handoff that the store has not recorded, were not tested.
+
 **Replaced tests.**
 
 | Old | New | Why |

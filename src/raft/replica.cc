@@ -205,6 +205,10 @@ std::uint64_t Replica::get_revival_version() const {
   return node_->memberships.get_latest().revival_version();
 }
 
+bool Replica::has_uncertain_election() const {
+  return !node_->memberships.get_latest().uncertain_elections().empty();
+}
+
 std::uint64_t Replica::get_commit_index() const { return node_->applier.get_commit_index(); }
 
 std::uint64_t Replica::get_fully_replicated_index() const {

@@ -113,6 +113,7 @@ class Replica final : public ReplicatedLog {
   void end_retention_before(LogIndex index) override;
   [[nodiscard]] double get_available_fraction() const override;
   [[nodiscard]] std::uint64_t get_revival_version() const override;
+  [[nodiscard]] bool has_uncertain_election() const override;
   [[nodiscard]] std::uint64_t get_commit_index() const override;
   [[nodiscard]] std::uint64_t get_fully_replicated_index() const override;
   [[nodiscard]] MonotonicTime get_unanimous_round_time() const override;

@@ -111,6 +111,8 @@ class ReplicatedLog {
   [[nodiscard]] virtual double get_available_fraction() const = 0;
   // Rises whenever the group continues from one replica, and so may have lost committed entries.
   [[nodiscard]] virtual std::uint64_t get_revival_version() const = 0;
+  // True if a leader was ever elected without proof that its log held every committed entry.
+  [[nodiscard]] virtual bool has_uncertain_election() const = 0;
   [[nodiscard]] virtual std::uint64_t get_commit_index() const = 0;
   // Returns the last index that every voter is known to have stored. 0 unless this replica leads.
   [[nodiscard]] virtual std::uint64_t get_fully_replicated_index() const = 0;

@@ -1,4 +1,4 @@
-// Finds the transfers of slots that a set's log has lost in a revival.
+// Finds the transfers of slots that a set's log has lost in a revival or an uncertain election.
 #pragma once
 
 #include "protocol/volume_layout.h"

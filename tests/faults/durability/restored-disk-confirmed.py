@@ -3,17 +3,8 @@
 The administrator confirms the disks, which must not lose an acknowledged file. With --control, no disk is restored.
 """
 # Properties: seconds=15 timeout=400 needs=loop
-from harness import (
-    IS_CONTROL,
-    Cluster,
-    count_read_results,
-    make_directory_on_set,
-    publish_files,
-    remove_host_marks,
-    require_within,
-    run_command,
-    run_test,
-)
+from harness import Cluster, count_read_results, make_directory_on_set, publish_files, run_test
+from harness.restored_disk import confirm_snapshot, take_snapshot
 
 
 def check_files():
@@ -29,24 +20,10 @@ def check_files():
     publish_files(client, [directory + "/before-snapshot"])
     # A running configuration store would record the member's progress, and so detect the rollback.
     cluster.stop_nodes(lagging.name, restored.name, *(node.name for node in cluster.list_store_members()))
-    run_command("fsfreeze", "--freeze", disk)
-    run_command("cp", disk + ".img", disk + ".snapshot")
-    run_command("fsfreeze", "--unfreeze", disk)
+    take_snapshot(disk)
     restored.start()
     publish_files(client, [directory + "/after-snapshot"])
-    cluster.stop_nodes(*cluster.nodes)
-    remove_host_marks()
-    if not IS_CONTROL:
-        run_command("mount", "-o", "loop", disk + ".snapshot", disk)
-    for node in cluster.nodes.values():
-        if node is not absent:
-            node.start()
-
-    def confirm_disks():
-        cluster.run_admin("confirm-disks", "--accept-data-loss", is_quiet=True)
-        return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
-
-    require_within(confirm_disks, 120, "the confirmed members have elected a leader")
+    confirm_snapshot(cluster, 1, restored, lagging, absent)
     counts = count_read_results(cluster, [directory + "/before-snapshot", directory + "/after-snapshot"])
     return counts != {"intact": 2} and f"the acknowledged files are {counts}"
 
