@@ -29,4 +29,4 @@ Revoking that checkpoint was rejected: one mapping could then keep a set degrade
 | Test | Change | Why |
 |---|---|---|
 | `caches/full-set-loses-stores-to-holes.leased`, `caches/mapped-stores-exhaust-reserve` | They load all holes before the set fills, instead of one page | Otherwise their stores raise `SIGBUS`, and reach no writeback |
-| `storage/full-set-refuses-renames` | Accepts `ENOSPC` after 500 renames. It also checks the listing and the unlinks | Its verdict is "no bug". A draft also required the renames back to the short names, which gave `ENOSPC` in one run. The limit of a rewrite permits that, and the cause was not traced |
+| `storage/full-set-refuses-renames` | Accepts `ENOSPC` after 500 renames. It also checks the listing and the unlinks | Its verdict is "no bug". The renames back to the short names [are repeated after `ENOSPC`](verdicts.md#changed-tests) |

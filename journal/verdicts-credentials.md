@@ -5,7 +5,7 @@ Row: "A client has reached no server that knows of a server credential's revocat
 | Effect | Test | Verdict |
 |---|---|---|
 | The revoked server makes the client refuse the others | `CredentialChangeTest.ClientIgnoresARevocationThatNoAdministratorHasSigned` | Fixed by [signatures](signed-revocations.md) for an authority of this release. Open for an earlier authority, until its rotation |
-| The client accepts the revoked server | `client-accepts-revoked-server.alone` | No fix is possible. No second reader has tried to refute this yet |
+| The client accepts the revoked server | `client-accepts-revoked-server.alone` | No fix is possible. A second model [tried to refute this](verdicts.md#second-readings) |
 
 Two histories: in A, the client's `servers` lists only S, and S is valid. In B, the administrator has revoked S on servers that the
 client does not know, and S sends what it sent in A. The client has the same files, clock and received bytes in both, and must

@@ -6,9 +6,9 @@
 | A restored disk is confirmed | `restored-disk-confirmed` | No fix is possible | Histories 1 and 2 below. The command needs consent, ids are skipped, and the absent member saves what its log has |
 | A virtual machine is restored with its memory, and no running server has a later mark of it | None | No fix is possible | Histories 3 and 4 below |
 | The same, but the store or a running member has a later mark | None | Open | See the review below |
-| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `torn-last-frames` has history 5 | No fix is possible | Histories 5 and 6 below |
+| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `torn-last-frames` has history 5 | Open, as a trade-off | No server can tell histories 5 and 6 apart, but a wait for consent would report the loss. It was [rejected](uncertain-elections.md), since it needs an administrator in history 5 too |
 | A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
-| A leader's state differs: other memory | None | No bug | ext4 gives the same result, and the design promises nothing for faulty memory: see the review below. A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a bulk payload of a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
+| A leader's state differs: other memory | None | Open | ext4 gives the same result, but the fault model covers a replica that diverges or has flipped bits. A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a bulk payload of a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
 | ext4 without a journal | `unjournaled-ext4-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
 
 A set has the members A, B and C. B receives nothing after time T.
@@ -20,7 +20,7 @@ A set has the members A, B and C. B receives nothing after time T.
 5. All lose power while A and C write a change, so both writes are torn. All start.
 6. A and C acknowledge that change, all lose power, and the same sectors are then zeroed on both disks. All start.
 
-In each pair, A, B and the store have the same disks and memory. The set must continue in 1, 3 and 5, where at most one replica has failed, so it does in 2, 4 and 6.
+In each pair, A, B and the store have the same disks and memory. The set continues in 1, 3 and 5, where at most one replica has failed, so it does in 2, 4 and 6.
 A hypervisor's generation id could tell 3 from 4 only where the hypervisor provides one.
 
 ## Review by a second model

@@ -1,5 +1,5 @@
 """A full set must accept renames to longer names within 1/8 of its reserve. A refused one must have no effect,
-and holes and unlinks must work afterwards.
+and holes and unlinks must work afterwards. So must renames to shorter names, if they are repeated after ENOSPC.
 
 With --unlink, another program takes all free space, and one of a file's two links must be removable.
 With --control, the set is not filled.
@@ -10,11 +10,25 @@ import os
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, MIB, Cluster, log, require, run_test
+from harness import IS_CONTROL, MIB, Cluster, log, require, run_test, wait_until
 from harness.full_set import fill_set, take_free_space
 
 VALUE_SIZE = 50_000
 MIN_RENAME_COUNT = 500  # Each takes 490 bytes, and 1/8 of the reserve is about 440 KiB.
+
+
+def restore_short_names(client, pool, paths):
+    """Returns the errors that remain. A burst of rewrites briefly takes the free space that further ones need."""
+    results = dict.fromkeys(paths, -errno.ENOSPC)
+
+    def rename_refused_paths():
+        refused_paths = [path for path, result in results.items() if result == -errno.ENOSPC]
+        new_results = pool.map(lambda path: client.rename(path, path.rstrip("x"), 0), refused_paths)
+        results.update(zip(refused_paths, new_results))
+        return -errno.ENOSPC not in results.values()
+
+    wait_until(rename_refused_paths, 60, 1)
+    return set(results.values()) - {0}
 
 
 def check_renames(cluster, client):
@@ -34,7 +48,10 @@ def check_renames(cluster, client):
     expected = [path if result else path.ljust(250, "x") for path, result in zip(paths, results)]
     if sorted("/" + name for name in client.list_directory("/")[1] if name.startswith("f")) != sorted(expected):
         return "the listing differs from the results of shoal_rename"
-    if errors := set(pool.map(client.unlink, expected)) - {0}:
+    renamed_paths = [path for path in expected if path.endswith("x")]
+    if errors := restore_short_names(client, pool, renamed_paths):
+        return f"shoal_rename to a shorter name returned {errors}"
+    if errors := set(pool.map(client.unlink, paths)) - {0}:
         return f"shoal_unlink returned {errors}"
 
 

@@ -1,0 +1,87 @@
+# Verdicts on all known losses, stops and wrong answers
+
+Each line is a row of the README's known issues in release 0.3.0, or a later row (*new*). A later row that is the remainder of an earlier one has no line of its own.
+Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no fix" means that none is possible.
+
+## Servers
+
+| Row | Verdict | Evidence |
+|---|---|---|
+| Writeback to a full set | Fixed. Open for cached holes, a long rebuild and another program's files | [space](verdicts-space.md) |
+| A restored virtual machine or disk | Fixed: dropped entries are saved. No fix without a later mark. Open for a virtual machine with one | [disks](verdicts-disks.md) |
+| A revival undoes half of a rename | Fixed for a directory with two names. No fix for a lost name. Open for two names of an inode on an intact set | [recovery](verdicts-recovery.md) |
+| A set misses another's revival | Fixed | [recovery](verdicts-recovery.md) |
+| A revival goes uncounted | Fixed. Open if it preceded 0.3.0 and the set was drained | [recovery](verdicts-recovery.md) |
+| Two former members confirm writes | Fixed | [recovery](verdicts-recovery.md) |
+| A disk zeroes its last log write | Fixed | [disks](verdicts-disks.md) |
+| Another program exhausts the ballast | Open | [space](verdicts-space.md) |
+| Locks and holes use up the reserve | Fixed | [space](verdicts-space.md) |
+| A revived source waits for its destination | Open: the whole volume now waits for any missing set, which the status names | [recovery](verdicts-recovery.md), and below |
+| A restore waits for a lost set | Fixed | [recovery](verdicts-recovery.md) |
+| A scan stalls after removals | Open, as a delay | [moves](verdicts-moves.md) |
+| `fsck` omits a file that changed after a revival | Fixed | [recovery](verdicts-recovery.md) |
+| A release before 0.3.0 zeroed files | Fixed. Open if the set was drained or revived again | [recovery](verdicts-recovery.md) |
+| `fsck` reports an intact file | Fixed. A check of all files still gives a spurious `EIO` | [recovery](verdicts-recovery.md) |
+| A leader's state differs | Fixed. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
+| A client accepts a revoked server | No fix. Fixed for its forged revocations, which are open with an earlier authority | [credentials](verdicts-credentials.md) |
+| *New:* two damaged last log writes | Open, as a trade-off | [disks](verdicts-disks.md), and below |
+| *New:* a confirmation drops half of a rename or a move | Fixed for a recorded outgoing move. Otherwise open | [uncertain-elections.md](uncertain-elections.md) |
+| *New:* ext4 without a journal | Fixed. Open below overlayfs, whose `statfs` type skips the check (read, not tested) | [unjournaled-ext4.md](unjournaled-ext4.md) |
+| *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
+| *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
+| *New:* a degraded set without a witness stops | Open, as a trade-off that narrows P6 | [witness-lease.md](witness-lease.md) |
+| *New:* a rebuild copies a scan's omission | Open. No such fault is known | [moves](verdicts-moves.md) |
+| *New:* a scan's omission shortens a listing | Fixed for the known fault. Open for others | [moves](verdicts-moves.md) |
+
+## Mount
+
+| Row | Verdict | Evidence |
+|---|---|---|
+| A direct read into a mapping | Open for a synchronous, traceable reader. No fix for others | [calls](verdicts-calls.md) |
+| `sync` and `syncfs` | Fixed with SYNCFS. With the barrier, no fix for `sync`, and open for `syncfs` | [syncfs](verdicts-syncfs.md) |
+| `io_uring` uses the file position | No fix for the position. Fixed for an unmapped ring and a plain call. Other silent cases are open | [calls](verdicts-calls.md) |
+| A stall loses stores before Linux 6.16 | Fixed. Open if the mount cannot reach the file or see the caller | [size](verdicts-size.md) |
+| A split call overlaps a write | Fixed for writes. No bug for reads. Open for asynchronous and untraceable writes | [calls](verdicts-calls.md) |
+| A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
+| Zeros at a growing end | Fixed if the page can be evicted. Otherwise open | [size](verdicts-size.md) |
+| A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
+| A truncation overtakes a stalled write | Fixed. Open for a locked page and a cached write | [size](verdicts-size.md) |
+| A read overlaps a write or truncation | Fixed for old bytes. No bug for mixed reads. Open for the size in `sendfile` | [calls](verdicts-calls.md) |
+| Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. Otherwise open | [names](verdicts-names.md) |
+| Directories are renamed while in use | Fixed for a stalled rename. No fix for a frozen host or a locked parent. Otherwise open | [names](verdicts-names.md) |
+| `/proc` shows a file as deleted | No fix for a new file. Open after a failed `rename`, which was not attempted | [names](verdicts-names.md) |
+| The position or size after an append or stall | Fixed for a privileged mount without a path. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
+| Old times of a wide directory | Fixed | [names](verdicts-names.md) |
+| An append lands inside a long one | Fixed. Open for some vectored calls | [calls](verdicts-calls.md) |
+| `ENOSPC` ends a partly written call | No bug. Open for a stalled write across the end | [space](verdicts-space.md) |
+| An unmapped group in `access` | Fixed | [names](verdicts-names.md) |
+| An unmapped group in `.` and `..` | Fixed | [names](verdicts-names.md) |
+| `int $0x80` | Fixed | [names](verdicts-names.md) |
+| Read-ahead keeps a closed file's lock | Fixed. Open for a single page | [calls](verdicts-calls.md) |
+| `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
+| *New:* permissions of an untraceable caller | No bug for `access`. Fixed in part for `chown` and `fchmod`. Otherwise open | [names](verdicts-names.md) |
+
+## Second readings
+
+A model that had written none of these verdicts tried to refute them, by reading.
+
+| Verdict | Attempt | Result |
+|---|---|---|
+| No fix for two damaged last writes | The equal histories exclude a repair, but not an error | Refuted: a prototype waited for consent. An unattended return after a power loss was preferred |
+| Memory without a checksum is no bug | Compared with the fault model, where a replica with flipped bits has no effect | Refuted: a false `ENOENT` breaks P3. A hash of large payloads was omitted for its cost, and a flipped request reaches all replicas |
+| A revived source's wait is a clear error | Compared the effects on clients | Refuted: calls still time out, now on every set |
+| No fix for a client that accepts a revoked server | Ask a second server, or require a recent signed list | Stands. The revoked credential can answer twice, and a list that was signed just before the revocation is recent |
+| No fix for `sync` with the barrier | Read `fuse_sync_fs`, and the description of `SB_I_NO_DATA_INTEGRITY` | Stands for kernels with that flag: neither step waits for the mount |
+| A squashed root's `access` is no bug | Read access(2) | Stands: it names servers that map ids, and FUSE |
+
+## Changed tests
+
+| Test | Result |
+|---|---|
+| `restored-disk-confirmed`, `RolledBackDiskWaitsWhileTheStoreIsDown` | As strict: files still go to the set that is rolled back |
+| `TwoRestartedProcessesContinueWithoutTheThird` | Weaker, because P6 is: the only set no longer serves without a member and the store. That is a known issue |
+| `confirm-disks-counts-empty-disk` | Sound, but it does not force its race. `DiskConfirmationTest` does |
+| `full-set-loses-stores-to-holes.leased`, `mapped-stores-exhaust-reserve` | As strict: the added loads let the same stores reach the writeback |
+| `full-set-refuses-renames` | It had lost its renames to shorter names, which are restored with repetition. In 1 of 3 runs, one burst of them gave `ENOSPC` while a member's free space fell to 2.8 MiB, near the limit of a rewrite. Each succeeded 1 s later |
+| `version_check.cc` | Stricter: a load is checked like a read, and `sendfile` is exempt in fewer cases |
+| `request_count.cc` | As strict: only a move or a configuration change discards a count, never its value |
