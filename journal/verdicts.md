@@ -30,6 +30,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
 | *New:* a degraded set without a witness stops | Open, as a trade-off that narrows P6 | [witness-lease.md](witness-lease.md) |
+| *New:* a move copies a scan's omission | Fixed. Open for a move that 0.3.0 has handed off | [incomplete-scans.md](incomplete-scans.md) |
 | *New:* a rebuild copies a scan's omission | Open. No such fault is known | [moves](verdicts-moves.md) |
 | *New:* a scan's omission shortens a listing | Fixed for the known fault. Open for others | [moves](verdicts-moves.md) |
 
@@ -39,9 +40,9 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 |---|---|---|
 | A direct read into a mapping | Open for a synchronous, traceable reader. No fix for others | [calls](verdicts-calls.md) |
 | `sync` and `syncfs` | Fixed with SYNCFS. With the barrier, no fix for `sync`, and open for `syncfs` | [syncfs](verdicts-syncfs.md) |
-| `io_uring` uses the file position | No fix for the position. Fixed for an unmapped ring and a plain call. Other silent cases are open | [calls](verdicts-calls.md) |
+| `io_uring` uses the file position | No fix for the position. Fixed for a later plain call. Other silent cases are open | [calls](verdicts-calls.md) |
 | A stall loses stores before Linux 6.16 | Fixed. Open if the mount cannot reach the file or see the caller | [size](verdicts-size.md) |
-| A split call overlaps a write | Fixed for writes. No bug for reads. Open for asynchronous and untraceable writes | [calls](verdicts-calls.md) |
+| A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
 | A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
 | Zeros at a growing end | Fixed if the page can be evicted. Otherwise open | [size](verdicts-size.md) |
 | A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
@@ -59,6 +60,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
 | Read-ahead keeps a closed file's lock | Fixed. Open for a single page | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
+| *New:* `inotify` reports an internal `open` | Open | [kernel-size.md](kernel-size.md#cost) |
 | *New:* permissions of an untraceable caller | No bug for `access`. Fixed in part for `chown` and `fchmod`. Otherwise open | [names](verdicts-names.md) |
 
 ## Second readings
@@ -83,5 +85,7 @@ A model that had written none of these verdicts tried to refute them, by reading
 | `confirm-disks-counts-empty-disk` | Sound, but it does not force its race. `DiskConfirmationTest` does |
 | `full-set-loses-stores-to-holes.leased`, `mapped-stores-exhaust-reserve` | As strict: the added loads let the same stores reach the writeback |
 | `full-set-refuses-renames` | It had lost its renames to shorter names, which are restored with repetition. In 1 of 3 runs, one burst of them gave `ENOSPC` while a member's free space fell to 2.8 MiB, near the limit of a rewrite. Each succeeded 1 s later |
+| `repair-of-reachable-cycle` | It had lost the check of its cycle. It now requires that the recovery corrects exactly the parent id that closed it |
+| `unmapped-ring-loses-position` | Its marker accepts only the repetition that 0.3.0 had too, and that case is open again |
 | `version_check.cc` | Stricter: a load is checked like a read, and `sendfile` is exempt in fewer cases |
 | `request_count.cc` | As strict: only a move or a configuration change discards a count, never its value |

@@ -914,7 +914,16 @@ void run_repair_of_reachable_cycle(Simulation& simulation) {
   bed.rename_entry({outer_id, "inner"}, {intact_id, "inner"});
   bed.rename_entry({intact_id, "outer"}, outer);
   simulation.run_for(10s);
+  std::set<InodeId> reparented_ids;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    const pb::Step& step = packet.request.prepare().step();
+    if (step.has_set_parent()) reparented_ids.insert(step.set_parent().directory_id());
+    return Duration::zero();
+  });
   bed.revive_set();
+  // The parent id of `inner` was still outer_id, and that of `outer` already inner_id.
+  expect_true(reparented_ids == std::set{inner_id}, "the revival closed no cycle: reparented_count={}",
+              reparented_ids.size());
   expect_true(bed.look_up_inode({intact_id, "inner"}) == inner_id && bed.look_up_inode(outer) == outer_id,
               "the repair replaced a directory");
   bed.cluster.expect_clean_fsck();
