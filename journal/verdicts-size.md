@@ -56,3 +56,6 @@ Two mounts ran these workloads for 4 s each on Linux 7.3, once with 69df01d7 and
 
 In that last case the writer holds the inode's lock and waits for the page, whose READ waits for that lock as its proof. The faulting thread locks the page again
 after each failed READ, so all three fail. The deleted timeout of 100 ms broke that cycle. For appends, a `statx` before each raise might keep the proof independent of the lock.
+
+On an emulated 6.1 with `page_cache`, cached writes and a mapping beside another mount's truncations stalled for 15 and 16 s, and both runs had a failed load.
+69df01d7 stalled for 17, 32 and 45 s, and one run had a failed load. That is open, and not new.
