@@ -31,6 +31,22 @@ Deleted: `record_copies`, `may_enlarge_index`, `admit_to_reserve`, the advance f
 
 Requests under an existing page lease are refused only if they copy over 8 KiB and no writeback would fit either, because the client takes a refusal for the loss of the lease.
 
+## A new leader measures growth
+
+`caches/overwrites-take-reserve-of-holes` failed in 3 of 6 parallel runs at a load average of 200. Garbage and a lagging member's report were wrong guesses: both only delayed the store.
+Exactly the failing runs had an additional election. The counter of growth is not replicated, so the new leader counted the overwrites' 6 MiB as growth, against a limit of 2 MiB.
+The counter falls with the used part of the reserve, but further overwrites took whatever the compactions freed, and the store was refused after 3 s.
+
+| Option | Result |
+|---|---|
+| A new leader assumes no growth | Reasoned: each failover would give holes another 1/16, and four would take the overwrites' whole part |
+| Replicate the counter | Not built. It avoids the delay and the timeouts, but needs a field in the commands and the set's state, and a first value after an upgrade |
+| Every new leader of a full set measures first | Reasoned: it delays overwrites even if nothing is stored to a hole |
+| **Overwrites wait while a store to a hole depends on the assumed growth** | The variant `failover` failed 3 of 3 runs before, and passed 4 of 4 after. With a paused leader, 2 of 2 failed before and 3 of 3 passed after |
+
+Growth is confirmed at most once in a term, so stores to holes that do not fit cannot starve overwrites.
+If compactions stall for 10 s, or need over 40 s, the remaining dead bytes still count as growth until they are freed.
+
 ## Extended attributes stay in the inode's record
 
 A set lacked the space to compact its index, with 45 MiB free. Each group of files then got a `chmod`, in this order:

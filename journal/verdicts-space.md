@@ -6,7 +6,7 @@ Each test under "Fixed" fails on 69df01d7. `space-admission.md` has the design.
 |---|---|---|---|
 | Writes after the removal of an open file take the writebacks' part | `caches/unlinked-file-takes-writeback-reserve` | Fixed | The advance is deleted |
 | The log for a dead member takes it | `caches/mapped-stores-exhaust-reserve.degraded` | Fixed | The leader drops that log first |
-| Overwrites take the part for holes | `caches/overwrites-take-reserve-of-holes` | Fixed | Growth has its own counter |
+| Overwrites take the part for holes | `caches/overwrites-take-reserve-of-holes` and `.failover` | Fixed | Growth has its own counter, which a new leader measures before it refuses a store |
 | Stores to holes, first fault on a full set | `caches/full-set-loses-stores-to-holes` | Turned into a clear error | `SIGBUS` before any store |
 | Another program has taken the part before the first fault | `caches/other-program-takes-writeback-reserve` | Turned into a clear error | The same |
 | Stores to holes, if the first fault came earlier or only a later chunk's set is full | `caches/earlier-lease-loses-stores-to-holes`, `caches/full-chunk-set-loses-stores-to-holes` | Turned into a clear error | `space-page-faults.md` |

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "protocol/stripes.h"
+#include "routing/call_age.h"
+#include "server/admission/space_wait_queue.h"
 
 namespace shoal {
 namespace {
@@ -13,6 +15,8 @@ constexpr Duration kChargePeriod = 1s;
 constexpr std::int64_t kFreeBytesPerRecordByte = 4;
 // With less usable space, a set is full.
 constexpr std::int64_t kMinUsableBytes = 2 * kChunkSize;
+// A measurement confirms the assumed growth once that has not decreased for this long.
+constexpr Duration kMeasurementStallTimeout = 10s;
 
 // In sixteenths of the reserve. See journal/space-admission.md.
 struct ClassLimits {
@@ -54,6 +58,7 @@ bool SpaceBudget::has_ample_space(const StorageSpace& space, std::int64_t data_b
       reserved_bytes_ + data_bytes + get_reserve_bytes(space))
     return false;
   growth_bytes_ = 0;
+  assumed_growth_bytes_ = 0;
   return true;
 }
 
@@ -61,9 +66,7 @@ SpaceShortage SpaceBudget::find_shortage(const SpaceCost& cost, const StorageSpa
                                          MonotonicTime now) {
   advance_period(now);
   const std::int64_t usable_bytes = space.usable_bytes - reserved_bytes_;
-  growth_bytes_ =
-      std::min(growth_bytes_,
-               get_excess(current_charges_.growth_bytes + previous_charges_.growth_bytes, usable_bytes));
+  limit_growth(get_excess(current_charges_.growth_bytes + previous_charges_.growth_bytes, usable_bytes), now);
   SpaceShortage shortage;
   if (cost.space_class == SpaceClass::kCompletion) return shortage;
 
@@ -94,7 +97,35 @@ SpaceShortage SpaceBudget::find_shortage(const SpaceCost& cost, const StorageSpa
   const std::int64_t unreported_bytes = current_charges_.record_bytes + previous_charges_.record_bytes;
   shortage.record_bytes = get_excess(cost.record_bytes * kFreeBytesPerRecordByte, record_limit);
   shortage.awaits_reports = (unreported_bytes + cost.record_bytes) * kFreeBytesPerRecordByte > record_limit;
+  if (cost.space_class == SpaceClass::kWriteback || cost.hole_bytes > 0)
+    shortage.awaits_measurement = update_measurement(cost, shortage, now);
   return shortage;
+}
+
+void SpaceBudget::limit_growth(std::int64_t max_growth_bytes, MonotonicTime now) {
+  const std::int64_t freed_bytes = get_excess(growth_bytes_, max_growth_bytes);
+  growth_bytes_ -= freed_bytes;
+  assumed_growth_bytes_ = get_excess(assumed_growth_bytes_, freed_bytes);
+  if (measurement_ && freed_bytes > 0) measurement_->progress_time = now;
+}
+
+bool SpaceBudget::update_measurement(const SpaceCost& cost, const SpaceShortage& shortage,
+                                     MonotonicTime now) {
+  if (measurement_ && now - measurement_->request_time > SpaceWaitQueue::kRenewalTimeout)
+    measurement_.reset();
+  if (shortage.growth_bytes == 0 || shortage.growth_bytes > assumed_growth_bytes_)
+    return measurement_ && cost.space_class == SpaceClass::kWriteback && cost.growth_bytes == 0;
+
+  if (!measurement_) measurement_ = {now, now, now};
+  measurement_->request_time = now;
+  // Garbage delays the compactions.
+  if (shortage.garbage_bytes > shortage.data_bytes) measurement_->progress_time = now;
+  if (now - measurement_->progress_time < kMeasurementStallTimeout &&
+      now - measurement_->start_time < kSpaceWaitTimeout)
+    return true;
+  assumed_growth_bytes_ = 0;
+  measurement_.reset();
+  return false;
 }
 
 SpaceBudget::Reservation SpaceBudget::reserve_space(const SpaceCost& cost, MonotonicTime now) {

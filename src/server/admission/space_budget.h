@@ -22,7 +22,8 @@ struct SpaceShortage {
   std::int64_t garbage_bytes = 0;  // Live data or garbage is in the way.
   std::int64_t growth_bytes = 0;
   std::int64_t record_bytes = 0;
-  bool awaits_reports = false;  // The records do not fit beside those of recent entries.
+  bool awaits_reports = false;      // The records do not fit beside those of recent entries.
+  bool awaits_measurement = false;  // See SpaceBudget::GrowthMeasurement.
 };
 
 class SpaceBudget {
@@ -60,7 +61,18 @@ class SpaceBudget {
     std::int64_t growth_bytes = 0;
   };
 
+  // A new leader cannot tell earlier growth from the dead bytes of earlier overwrites, which compactions
+  // free. While stores to holes depend on the difference, they and all overwrites wait for those compactions.
+  struct GrowthMeasurement {
+    MonotonicTime start_time;
+    MonotonicTime progress_time;
+    MonotonicTime request_time;  // Of the last cost that depended on the result.
+  };
+
   void advance_period(MonotonicTime now);
+  void limit_growth(std::int64_t max_growth_bytes, MonotonicTime now);
+  // Starts, extends or ends measurement_. Returns true if `cost` must wait for it.
+  bool update_measurement(const SpaceCost& cost, const SpaceShortage& shortage, MonotonicTime now);
 
   std::int64_t reserved_bytes_ = 0;
   Charges current_charges_;  // Of the period that ends at period_end_time_.
@@ -69,6 +81,8 @@ class SpaceBudget {
   // An upper bound on the part of the reserve that growth has taken. A new leader assumes that all of the
   // used part is growth.
   std::int64_t growth_bytes_ = INT64_MAX / 2;
+  std::int64_t assumed_growth_bytes_ = growth_bytes_;  // The part of it that no measurement has confirmed.
+  std::optional<GrowthMeasurement> measurement_;
 };
 
 }  // namespace shoal

@@ -155,8 +155,8 @@ Result<SpaceGate::Reservation> SpaceGate::check_and_reserve_writeback(Attempt& a
   const SpaceShortage shortage = budget.find_shortage(attempt.cost, space, now);
   bool should_wait = record_shortage(attempt, shortage, space);
   if (!attempt.writeback_position) attempt.writeback_position = waiting_writebacks_.emplace(queue_time, 0);
-  // Only a removal ends a shortage of growth_bytes, so later writebacks do not wait for that.
-  const bool needs_removal = shortage.growth_bytes > 0;
+  // Only a removal ends a confirmed shortage of growth_bytes, so later writebacks do not wait for that.
+  const bool needs_removal = shortage.growth_bytes > 0 && !shortage.awaits_measurement;
   (*attempt.writeback_position)->second = needs_removal ? 0 : attempt.cost.data_bytes;
   // The space of earlier overwrites returns, unless another program has taken it.
   if (!needs_removal) {
@@ -167,14 +167,18 @@ Result<SpaceGate::Reservation> SpaceGate::check_and_reserve_writeback(Attempt& a
         shortage.garbage_bytes > shortage.data_bytes && space.usable_bytes > -get_reserve_bytes(space) / 2;
     should_wait |= awaits_garbage || stall_duration < kStallTimeout;
     // A refusal would lose stores, whereas a member that lacks the log is rebuilt.
-    if (shortage.garbage_bytes > 0 && stall_duration >= kMinShortageDuration)
+    if (shortage.garbage_bytes > 0 && stall_duration >= kMinShortageDuration) {
       context_.log.end_retention_before(writeback_stall_->commit_index);
+      // No reservation ends this stall, and the compactions add garbage after its commit_index.
+      if (shortage.awaits_measurement) writeback_stall_.reset();
+    }
   }
   return should_wait ? ErrorCode::kWouldBlock : ErrorCode::kNoSpace;
 }
 
 bool SpaceGate::record_shortage(const Attempt& attempt, const SpaceShortage& shortage,
                                 const StorageSpace& space) {
+  if (shortage.awaits_measurement) return true;
   const MonotonicTime now = context_.loop.now();
   bool is_recent = false;
   if (shortage.data_bytes > 0) {

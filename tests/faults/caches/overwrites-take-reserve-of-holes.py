@@ -1,10 +1,11 @@
 """On a full set, stores to a few holes must be saved while another mount overwrites mapped pages.
 
-With --control there are no overwrites.
+With --control there are no overwrites. With --failover, the leader is killed before the fourth store.
 """
-# Properties: seconds=15
+# Properties: seconds=15 variant=failover
 import mmap
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -13,6 +14,7 @@ from harness import IS_CONTROL, MIB, LocalCluster, get_call_result, require, run
 from harness.full_set import fill_set
 
 PAGE_COUNT = 8
+FAILOVER_PAGE_INDEX = 3
 OVERWRITER = """
 import mmap, os, sys, time
 mapping, end_time = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0), time.monotonic() + 60
@@ -35,6 +37,8 @@ def check_stores():
         subprocess.Popen([sys.executable, "-c", OVERWRITER, mounts[1] + "/dense"])
     for page_index in range(PAGE_COUNT):
         time.sleep(1.3)
+        if page_index == FAILOVER_PAGE_INDEX and "--failover" in sys.argv:
+            os.kill(cluster.get_pid(cluster.get_leader()), signal.SIGKILL)
         mapping[page_index * mmap.PAGESIZE] = 2
         if (result := get_call_result(mapping.flush)) != "success":
             return f"the store to {page_index=} was not saved: msync={result}"

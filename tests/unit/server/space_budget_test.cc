@@ -61,6 +61,27 @@ TEST_F(SpaceBudgetTest, ANewLeaderTakesTheUsedReserveForGrowth) {
   EXPECT_FALSE(is_admitted(kHoleFill, -kShareBytes));
 }
 
+TEST_F(SpaceBudgetTest, OverwritesWaitWhileANewLeaderMeasuresGrowth) {
+  EXPECT_TRUE(is_admitted(kOverwrite, -2 * kShareBytes));
+  for (std::int64_t used_bytes = 2 * kShareBytes; used_bytes > 0; used_bytes -= kShareBytes / 8, now += 1s) {
+    EXPECT_TRUE(budget.find_shortage(kHoleFill, make_space(-used_bytes), now).awaits_measurement);
+    EXPECT_FALSE(is_admitted(kOverwrite, -used_bytes));
+  }
+  EXPECT_TRUE(is_admitted(kHoleFill, 0));
+  now += 5s;
+  EXPECT_TRUE(is_admitted(kOverwrite, -2 * kShareBytes));
+  EXPECT_TRUE(is_admitted(kHoleFill, -2 * kShareBytes));
+}
+
+TEST_F(SpaceBudgetTest, ConfirmedGrowthDoesNotDelayOverwritesAgain) {
+  for (int second = 0; second < 30; ++second, now += 1s) {
+    const SpaceShortage shortage = budget.find_shortage(kHoleFill, make_space(-kShareBytes), now);
+    EXPECT_EQ(shortage.growth_bytes, kShareBytes);
+    EXPECT_EQ(shortage.awaits_measurement, second < 10);
+    EXPECT_EQ(is_admitted(kOverwrite, -kShareBytes), second >= 10);
+  }
+}
+
 TEST_F(SpaceBudgetTest, OnlyAFullSetRefusesStoresToLargeHoles) {
   const SpaceCost large_holes{.space_class = SpaceClass::kRewrite, .hole_bytes = 1000 * kReserveBytes};
   EXPECT_TRUE(is_admitted(large_holes, kShareBytes));
