@@ -15,3 +15,4 @@ The test fails if entries of version 2 also set a chunk's `written_at`.
 
 Not covered: the configuration store's log, entries of the versions 0 and 1, a move under load, evictions, and a revival that lost entries.
 Only the final states are compared, so a difference in a record that is later removed, such as a lock, shows only through its effects.
+The engine's reserved keys and the membership record are not compared either, because the test applies only commands.

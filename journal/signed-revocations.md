@@ -20,6 +20,23 @@ A new client cannot distinguish such an entry from a forged one.
 Administrator credentials do not expire. Verification ignores the revocation of the signer: otherwise revoking an
 administrator would reinstate names, and the merge order would matter. After a rotation nobody can verify the previous
 authority's signatures, so `revoke-authority` signs every entry again with the next version.
-If an operator skips that step, new servers and the command still take the entries from a majority of the configuration servers.
 
 A signature with its certificate adds about 520 bytes, so the limit of 100,000 names became one of 8 MiB.
+
+## Entries that the receiver cannot verify
+
+The first design ignored them, unless a majority of the store held them. After a rotation whose `revoke-authority` was omitted or interrupted,
+new clients and an erased store accepted revoked names. `access/rotation-drops-revocations` passed on 69df01d7 and failed with that design.
+
+| Option | Result |
+|---|---|
+| Servers refuse to reload a pruned file | Rejected: it does not cover a restart or the files of clients |
+| `prune` keeps the previous authority for signatures | Rejected: newly issued files lack it |
+| Clients enforce such a revocation until a verified entry revokes its sender | Chosen. A client reads the list of the affected server before it sends a request, so the order of the replies does not matter |
+| Servers accept such a revocation from one peer | Rejected: one server could then exclude the administrator |
+| Servers accept it from two peers | Chosen. A server that reaches only one holder remains a known issue |
+
+The cost: a server that is not yet revoked can make its clients refuse others, as on 69df01d7, and two servers can revoke a name together.
+`ClientIgnoresARevocationThatNoAdministratorHasSigned` never revoked its forging server, so its input equals that of an incomplete rotation.
+`RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` replaces it, with the same forgeries.
+`ClientRefusesAServerThatAnotherReportsAsRevoked` now signs the server's own reinstatement, which otherwise never reached the rule under test.

@@ -5,7 +5,6 @@
 #include <cerrno>
 
 #include "rpc/message_codec.h"
-#include "rpc/revocation_signature.h"
 
 namespace shoal {
 namespace {
@@ -63,6 +62,7 @@ void Connection::admit_handshake() {
 
 void Connection::send_frame(const Frame& frame) {
   if (is_closed()) return;
+  if (held_frames_) return held_frames_->append_frame(frame);
   send_queue_.append_frame(frame);
   if (is_established()) schedule_flush();
 }
@@ -82,6 +82,7 @@ void Connection::close() {
   watch_.reset();
   socket_ = {};
   session_.reset();
+  held_frames_.reset();
   send_queue_ = {};
 }
 
@@ -110,6 +111,7 @@ void Connection::finish_connect() {
   if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
   wait_for_handshake();
   session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
+  is_list_pending_ = context_.receives_revocations();
   if (context_.session_ticket) session_->offer_ticket(*context_.session_ticket);
   start_handshake_step({});
 }
@@ -147,8 +149,10 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
   setup_timer_.cancel();
   context_.established_connections.insert(this);
   if (const Status status = check_peer_credential(); !status) {
-    send_queue_ = {};
-    return refuse_peer(status.error());
+    SendQueue frames = std::exchange(send_queue_, {});
+    if (!start_list_wait()) return refuse_peer(status.error());
+    send_notice({});  // Requests the list.
+    held_frames_ = std::make_unique<SendQueue>(std::move(frames));
   }
   if (const std::optional<SessionTicket> ticket = session_->issue_ticket()) {
     pb::CredentialNotice notice;
@@ -157,7 +161,7 @@ void Connection::finish_handshake_step(HandshakeStep& step) {
     send_queue_.append_frame(make_notice_frame(notice));
   }
   if (!send_queue_.empty()) schedule_flush();
-  observer_->handle_established(get_peer_credential().role);
+  if (!held_frames_) observer_->handle_established(get_peer_credential().role);
   if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());
 }
 
@@ -178,14 +182,31 @@ Status Connection::check_peer_credential() {
 }
 
 void Connection::recheck_peer_credential() {
-  if (!is_established() || is_peer_refused_) return;
+  if (!is_established() || is_peer_refused_ || held_frames_) return;
   const Status status = check_peer_credential();
-  if (status) return;
+  if (status || start_list_wait()) return;
   // Not kAccessDenied, because calls in flight may take effect.
   if (!session_->is_accepting()) return fail({ErrorCode::kUnavailable, status.error().message});
   is_peer_refused_ = true;
   setup_timer_.start(kRefusalDrainDuration,
                      [this, status] { shared_from_this()->refuse_peer(status.error()); });
+}
+
+bool Connection::start_list_wait() {
+  if (!is_list_pending_ ||
+      !context_.received_revocations.get_verified_list().check_credential(get_peer_credential()))
+    return false;
+  setup_timer_.start(context_.options.silence_timeout, [this] { shared_from_this()->finish_list_wait(); });
+  return true;
+}
+
+void Connection::finish_list_wait() {
+  if (!std::exchange(is_list_pending_, false)) return;
+  if (!held_frames_) return recheck_peer_credential();
+  if (const Status status = check_peer_credential(); !status) return refuse_peer(status.error());
+  send_queue_ = std::move(*std::exchange(held_frames_, nullptr));
+  schedule_flush();
+  observer_->handle_established(get_peer_credential().role);
 }
 
 // A TLS alert could not name the credential or the reason.
@@ -205,20 +226,15 @@ void Connection::fail_with_notice(const Error& error, const pb::CredentialNotice
 }
 
 void Connection::store_ticket(std::string identity, std::string key) {
-  if (session_->get_context() == context_.tls_context)
+  if (session_->get_context() == context_.tls_context && !held_frames_)
     context_.session_ticket = {std::move(identity), std::move(key), get_peer_credential()};
 }
 
 void Connection::merge_revocations(const pb::RevocationList& changes) {
-  bool has_changed = false;
-  const pb::RevocationList authentic =
-      select_authentic_changes(context_.tls_context, context_.received_revocations, changes);
-  for (const pb::Revocation& entry : authentic.entries()) {
-    // With a high version, such an entry would exempt the sender from a later revocation.
-    if (!entry.is_revoked() && applies_to(entry, get_peer_credential())) continue;
-    has_changed |= context_.received_revocations.merge_entry(entry);
-  }
+  const bool has_changed =
+      context_.received_revocations.merge_entries(context_.tls_context, get_peer_credential(), changes);
   if (has_changed && context_.on_revocations_received) context_.on_revocations_received();
+  finish_list_wait();
 }
 
 void Connection::send_revocations(const pb::RevocationList& changes) {
@@ -272,6 +288,11 @@ Status Connection::receive_plaintext(std::string_view plaintext) {
     SHOAL_ASSIGN(std::optional<Frame> frame, parser_.parse_frame(plaintext));
     if (!frame) continue;
     has_received_frame_ = true;
+    if (is_list_pending_ &&
+        (frame->kind != FrameKind::kOneWay || frame->service != Service::kCredentialNotice)) {
+      finish_list_wait();
+      if (is_closed()) break;
+    }
     if (frame->kind == FrameKind::kRequest)
       max_request_call_id_ = std::max(max_request_call_id_, frame->call_id);
     observer_->handle_frame(*std::move(frame));

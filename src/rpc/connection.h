@@ -76,7 +76,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] const CredentialIdentity& get_peer_credential() const {
     return session_->get_peer_credential();
   }
-  [[nodiscard]] std::size_t get_unsent_size() const { return send_queue_.size() + unsent_ciphertext_.size(); }
+  [[nodiscard]] std::size_t get_unsent_size() const {
+    return send_queue_.size() + (held_frames_ ? held_frames_->size() : 0) + unsent_ciphertext_.size();
+  }
   [[nodiscard]] bool is_receiving_message() const { return parser_.is_within_message(); }
   // True while a message is partly received, or more than a TLS record is on its way to the peer.
   [[nodiscard]] bool is_transferring() const {
@@ -96,6 +98,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Also schedules the next check of a credential that expires.
   Status check_peer_credential();
   void refuse_peer(const Error& reason);
+  // Returns false unless only unverified entries revoke the peer, and its list, which may revoke their
+  // sender, can still arrive.
+  bool start_list_wait();
+  void finish_list_wait();
 
   void handle_readable();
   void run_postponed_read();
@@ -115,6 +121,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
   bool has_received_frame_ = false;
   bool is_peer_refused_ = false;
+  bool is_list_pending_ = false;           // The server's revocation list may still precede its first reply.
   std::uint64_t max_request_call_id_ = 0;  // Of the requests that the observer has received.
   bool is_read_enabled_ = true;
   bool is_io_time_limited_ = false;
@@ -125,6 +132,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<TlsSession> session_;  // A handshake step has exclusive use of it while it runs.
   FrameParser parser_;
   SendQueue send_queue_;
+  std::unique_ptr<SendQueue> held_frames_;  // Set while a new connection waits for that list.
   std::string unsent_ciphertext_;
 };
 

@@ -50,7 +50,7 @@ Status CredentialReloader::check_replacement(const TlsContext& replacement) cons
                       get_role_name(replacement.get_role()), get_role_name(role));
   }
   // A received list is outdated while the servers refuse the current credential.
-  if (context_.received_revocations.size() == 0)
+  if (context_.received_revocations.build_effective_list().size() == 0)
     SHOAL_TRY(context_.revocations->check_credential(replacement.get_identity()));
   for (const Connection* connection : context_.established_connections) {
     const std::string& authority = connection->get_peer_credential().authority;

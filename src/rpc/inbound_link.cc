@@ -128,10 +128,11 @@ void InboundLink::handle_frame(Frame frame) {
 void InboundLink::handle_notice(const Frame& frame) {
   const auto notice = decode_body<pb::CredentialNotice>(frame.message.body);
   if (!notice) return fail(notice.error());
+  const bool is_list_request = !notice->has_known_revocation_digest();
   // Each repetition could queue the whole list.
-  if (std::exchange(has_received_digest_, true))
+  if (std::exchange(is_list_request ? has_received_list_request_ : has_received_digest_, true))
     return fail({ErrorCode::kUnavailable, "received a second credential notice"});
-  if (notice->known_revocation_digest() != context_.revocations->get_digest())
+  if (is_list_request || notice->known_revocation_digest() != context_.revocations->get_digest())
     connection_->send_revocations(context_.revocations->get_entries());
 }
 

@@ -67,6 +67,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   Peer peer_;
   bool has_handshake_slot_ = false;
   bool has_received_digest_ = false;
+  bool has_received_list_request_ = false;
   bool is_paused_ = false;
   std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
   MonotonicTime last_send_time_;

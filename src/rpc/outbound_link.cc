@@ -133,7 +133,7 @@ void OutboundLink::send_frame(const Frame& frame) {
     connect_timer_.start(next_connect_time_ - context_.loop.now(), [this] { resolve_and_connect(); });
     if (context_.receives_revocations()) {
       pb::CredentialNotice notice;
-      notice.set_known_revocation_digest(context_.received_revocations.get_digest());
+      notice.set_known_revocation_digest(context_.received_revocations.get_verified_list().get_digest());
       connection_->send_notice(notice);
     }
   }

@@ -106,16 +106,24 @@ pb::RevocationList select_authentic_changes(const TlsContext& verifier, const Re
   return changes;
 }
 
-pb::RevocationList select_majority_entries(std::span<const pb::RevocationList> lists,
-                                           std::size_t member_count) {
+pb::RevocationList select_common_entries(std::span<const pb::RevocationList> lists,
+                                         std::size_t min_holder_count) {
   std::map<std::string, std::size_t> holder_counts;
   pb::RevocationList selected;
   for (const pb::RevocationList& list : lists) {
     RevocationList deduplicated;
     deduplicated.merge_entries(list);
     for (const pb::RevocationList held = deduplicated.get_entries(); const auto& entry : held.entries()) {
-      if (++holder_counts[encode_content(entry)] == member_count / 2 + 1) *selected.add_entries() = entry;
+      if (++holder_counts[encode_content(entry)] == min_holder_count) *selected.add_entries() = entry;
     }
+  }
+  return selected;
+}
+
+pb::RevocationList select_revoked_entries(const pb::RevocationList& list) {
+  pb::RevocationList selected;
+  for (const pb::Revocation& entry : list.entries()) {
+    if (entry.is_revoked()) *selected.add_entries() = entry;
   }
   return selected;
 }

@@ -23,9 +23,11 @@ bool is_authentic(const TlsContext& verifier, const pb::Revocation& entry);
 pb::RevocationList select_authentic_changes(const TlsContext& verifier, const RevocationList& known,
                                             const pb::RevocationList& received);
 
-// Returns the entries that a majority of `member_count` configuration servers hold. They need no signature:
-// that majority controls the cluster.
-pb::RevocationList select_majority_entries(std::span<const pb::RevocationList> lists,
-                                           std::size_t member_count);
+// Returns the entries that at least `min_holder_count` of `lists` contain, whatever their signatures.
+pb::RevocationList select_common_entries(std::span<const pb::RevocationList> lists,
+                                         std::size_t min_holder_count);
+
+// Returns `list` without its reinstatements.
+pb::RevocationList select_revoked_entries(const pb::RevocationList& list);
 
 }  // namespace shoal

@@ -66,7 +66,8 @@ TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTrans
     : state_(std::make_unique<State>(loop, std::move(tls_context), options, std::move(resolver))) {
   raise_descriptor_limit();
   state_->context.on_revocations_received = [this] {
-    set_revocations(std::make_shared<RevocationList>(state_->context.received_revocations));
+    set_revocations(
+        std::make_shared<RevocationList>(state_->context.received_revocations.build_effective_list()));
   };
   if (options.credential_poll_interval > 0s && !state_->context.tls_context.get_path().empty())
     state_->credential_reloader.emplace(state_->context,

@@ -11,7 +11,7 @@
 
 #include "base/runtime/worker_pool.h"
 #include "rpc/io_scheduler.h"
-#include "rpc/revocation_list.h"
+#include "rpc/received_revocations.h"
 #include "rpc/tcp_transport.h"
 
 namespace shoal {
@@ -45,7 +45,7 @@ struct TransportContext {
   // From the last server that checked this side's certificate. New connections offer it.
   std::optional<SessionTicket> session_ticket;
   std::shared_ptr<const RevocationList> revocations = std::make_shared<RevocationList>();
-  RevocationList received_revocations;            // See receives_revocations().
+  ReceivedRevocations received_revocations;       // See receives_revocations().
   std::function<void()> on_revocations_received;  // May be empty.
   // The time since the Unix epoch by which credentials expire. Empty: this host's clock.
   std::function<Duration()> get_wall_time;

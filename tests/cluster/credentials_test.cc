@@ -191,7 +191,7 @@ TEST_F(CredentialsTest, RevocationSurvivesThatOfItsSignerAndARotation) {
   expect_repair_from_one_list();
 }
 
-TEST_F(CredentialsTest, UnsignedEntrySpreadsOnlyFromAMajorityOfTheStore) {
+TEST_F(CredentialsTest, UnsignedEntrySpreadsFromTwoServersButNotFromOne) {
   ASSERT_THAT(cluster.stop(), Succeeds());
   const auto store_unsigned_entry = [this](const std::string& node_name, const std::string& name) {
     pb::RevocationList list;

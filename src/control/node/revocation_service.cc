@@ -23,6 +23,8 @@ constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::size_t kMaxListBytes = 8 * kMiB;
 // The signatures that a rotation adds may extend it to this size.
 constexpr std::size_t kMaxRenewedListBytes = 24 * kMiB;
+// This many servers confirm a revocation without a valid signature, so that an erased store recovers it.
+constexpr std::size_t kMinHolderCount = 2;
 constexpr Duration kPollInterval = 3s;
 constexpr Duration kPollTimeout = 5s;
 // A silent peer delays the start of the server by this much.
@@ -88,20 +90,27 @@ Task<> RevocationService::fetch_lists(std::vector<Address> peer_addresses, Durat
   if (addresses.empty()) addresses.insert(config_addresses_.begin(), config_addresses_.end());
   addresses.erase(address_);
   std::vector<Task<Result<raft::WallClocks::Sample>>> calls;
-  std::vector<pb::RevocationList> config_lists;
+  std::map<Address, pb::RevocationList> lists;
   calls.reserve(addresses.size());
-  for (const Address& address : addresses) calls.push_back(fetch_list(address, timeout, config_lists));
+  for (const Address& address : addresses) calls.push_back(fetch_list(address, timeout, lists));
   // Together, because the first sample of a poll expires all those of the previous one.
   for (const Result<raft::WallClocks::Sample>& sample : co_await await_all(loop_, std::move(calls))) {
     if (sample) wall_clocks_.add_sample(*sample);
   }
-  if (list_.merge_entries(select_majority_entries(config_lists, config_member_addresses_.size())))
-    enforce_list();
+  std::vector<pb::RevocationList> all_lists;
+  std::vector<pb::RevocationList> config_lists;
+  for (auto& [address, list] : lists) {
+    if (config_member_addresses_.contains(address)) config_lists.push_back(list);
+    all_lists.push_back(std::move(list));
+  }
+  pb::RevocationList confirmed = select_common_entries(config_lists, config_member_addresses_.size() / 2 + 1);
+  confirmed.MergeFrom(select_revoked_entries(select_common_entries(all_lists, kMinHolderCount)));
+  if (list_.merge_entries(confirmed)) enforce_list();
   static_cast<void>(co_await save_list());
 }
 
 Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(
-    Address address, Duration timeout, std::vector<pb::RevocationList>& config_lists) {
+    Address address, Duration timeout, std::map<Address, pb::RevocationList>& lists) {
   const MonotonicTime send_time = loop_.now();
   pb::RevocationRequest request;
   request.set_known_digest(list_.get_digest());
@@ -109,7 +118,7 @@ Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(
                   co_await call_revocation_service(transport_, address, request, timeout));
   if (list_.merge_entries(select_authentic_changes(transport_.get_tls_context(), list_, response.list())))
     enforce_list();
-  if (config_member_addresses_.contains(address)) config_lists.push_back(response.list());
+  lists[address] = response.list();
   co_return raft::WallClocks::Sample{hash_bytes(address), Duration(response.wall_time()), send_time,
                                      loop_.now()};
 }

@@ -2,11 +2,12 @@
 // it, answers Service::kRevocation, and polls other servers for entries that it has missed.
 // Credentials expire by the median of those servers' clocks and this one's.
 // Invariants: only an administrator adds entries by a request; entries from servers are only those that this
-// server asked for, and are authentic or held by a majority of the configuration servers. A change is
-// acknowledged once it is durable. journal/credentials.md has the reasons.
+// server asked for, and are authentic, held by a majority of the configuration servers, or revocations
+// that two servers hold. A change is acknowledged once it is durable. journal/credentials.md has the reasons.
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -37,7 +38,7 @@ class RevocationService {
   Task<> poll_periodically(std::function<std::vector<Address>()> list_peers);
   Task<> fetch_lists(std::vector<Address> peer_addresses, Duration timeout);
   Task<Result<raft::WallClocks::Sample>> fetch_list(Address address, Duration timeout,
-                                                    std::vector<pb::RevocationList>& config_lists);
+                                                    std::map<Address, pb::RevocationList>& lists);
   Task<> serve_request(Peer peer, Bytes body, Responder responder);
   Task<Status> execute_request(Peer peer, Bytes body, pb::RevocationResponse& response);
   Status check_change(const Peer& peer, const pb::Revocation& change) const;

@@ -53,7 +53,8 @@ Task<Result<CredentialSurvey>> query_servers(Transport& transport, const TlsCont
   }
   const std::vector<Status> statuses =
       co_await await_all(transport.get_loop(), std::move(calls), kMaxConcurrentCallCount);
-  survey.revocations.merge_entries(select_majority_entries(config_lists, config_lists.size()));
+  // A majority of the configuration servers controls the cluster, so its entries need no signature.
+  survey.revocations.merge_entries(select_common_entries(config_lists, config_lists.size() / 2 + 1));
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     if (statuses[index].code() == ErrorCode::kNotPermitted && request.dry_run())
       co_return statuses[index].error();

@@ -144,9 +144,7 @@ TEST_F(CredentialChangeTest, ClientRefusesAServerThatAnotherReportsAsRevoked) {
   const std::unique_ptr<TcpTransport> other_server = std::move(server_);
   start_server(
       *TlsContext::parse_credential(*issue_credential(authority_pem_, Role::kServer, {.name = "leaked"})));
-  const auto own_reinstatement = std::make_shared<RevocationList>();
-  own_reinstatement->merge_entry(make_entry("leaked", false, UINT64_MAX));
-  server_->set_revocations(own_reinstatement);
+  server_->set_revocations(make_signed_list(administrator_pem_, make_entry("leaked", false, UINT64_MAX)));
   client_->prepare_connection(other_address, Channel::kDefault);
   ASSERT_TRUE(call_echo() && call_on_stream());
   const auto is_refused = [&] {
@@ -166,27 +164,57 @@ TEST_F(CredentialChangeTest, ClientRefusesAServerThatAnotherReportsAsRevoked) {
   EXPECT_TRUE(wait_until(loop_, [&] { return call_echo() && call_on_stream(); }));
 }
 
-TEST_F(CredentialChangeTest, ClientIgnoresARevocationThatNoAdministratorHasSigned) {
-  const Address other_address = std::exchange(address_, "127.0.0.1:0");
-  const std::unique_ptr<TcpTransport> other_server = std::move(server_);
-  const std::string leaked_pem = *issue_credential(authority_pem_, Role::kServer, {.name = "leaked"});
-  start_server(*TlsContext::parse_credential(leaked_pem));
-  const auto call_other_server = [&](const std::shared_ptr<RevocationList>& list) {
+// `server_` has the credential "leaked", and `other_server_` the credential "servers".
+class LeakedServerTest : public CredentialChangeTest {
+ protected:
+  LeakedServerTest() { start_server(*TlsContext::parse_credential(leaked_pem_)); }
+
+  Result<Message> call_other_server() {
+    const Reply reply(loop_);
+    client_->start_call(other_address_, Channel::kDefault, Service::kSet, {}, 1min, reply);
+    return wait_for_reply(reply);
+  }
+
+  const Address other_address_ = std::exchange(address_, "127.0.0.1:0");
+  const std::unique_ptr<TcpTransport> other_server_ = std::move(server_);
+  const std::string leaked_pem_ = *issue_credential(authority_pem_, Role::kServer, {.name = "leaked"});
+  const std::string foreign_administrator_pem_ = *issue_credential(next_authority_pem_, Role::kAdministrator);
+};
+
+TEST_F(LeakedServerTest, RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers) {
+  other_server_->set_revocations(make_signed_list(administrator_pem_, make_entry("leaked", true, 1)));
+  const auto call_leaked_server_first = [&](const std::shared_ptr<RevocationList>& list) {
     client_.reset();
     server_->set_revocations(list);
     start_client_with(client_pem_);
     EXPECT_THAT(call_echo(), IsOk());
-    const Reply reply(loop_);
-    client_->start_call(other_address, Channel::kDefault, Service::kSet, {}, 1min, reply);
-    return wait_for_reply(reply);
+    return call_other_server();
   };
   const pb::Revocation entry = make_entry("servers", true, 1);
-  EXPECT_THAT(call_other_server(make_revocations("servers")), IsOk());
-  for (const std::string& signer_pem :
-       {leaked_pem, client_pem_, *issue_credential(next_authority_pem_, Role::kAdministrator)})
-    EXPECT_THAT(call_other_server(make_signed_list(signer_pem, entry)), IsOk());
-  EXPECT_THAT(call_other_server(make_signed_list(administrator_pem_, entry)),
+  for (const auto& list :
+       {make_revocations("servers"), make_signed_list(leaked_pem_, entry),
+        make_signed_list(client_pem_, entry), make_signed_list(foreign_administrator_pem_, entry)}) {
+    EXPECT_THAT(call_leaked_server_first(list), IsOk());
+    EXPECT_THAT(call_echo(), IsError(ErrorCode::kAccessDenied, "leaked is revoked"));
+  }
+  EXPECT_THAT(call_leaked_server_first(make_signed_list(administrator_pem_, entry)),
               IsError(ErrorCode::kAccessDenied, "servers is revoked"));
+}
+
+TEST_F(LeakedServerTest, ClientEnforcesARevocationOfAnAuthorityThatItsFileLacks) {
+  other_server_->set_revocations(make_signed_list(foreign_administrator_pem_, make_entry("leaked", true, 1)));
+  const auto forged_list = make_revocations("servers");
+  forged_list->merge_entry(make_entry("leaked", false, UINT64_MAX));
+  server_->set_revocations(forged_list);
+  ASSERT_THAT(call_other_server(), IsOk());
+  EXPECT_THAT(call_echo(), IsError(ErrorCode::kAccessDenied, "leaked is revoked"));
+  EXPECT_THAT(call_on_stream(), IsError(ErrorCode::kAccessDenied, "leaked is revoked"));
+  EXPECT_THAT(call_other_server(), IsOk());
+
+  server_->set_revocations(std::make_shared<RevocationList>());
+  other_server_->set_revocations(
+      make_signed_list(foreign_administrator_pem_, make_entry("leaked", false, 2)));
+  EXPECT_TRUE(wait_until(loop_, [&] { return call_echo() && call_on_stream(); }));
 }
 
 TEST_F(CredentialChangeTest, SignatureCoversEveryFieldAndBothAuthorities) {
