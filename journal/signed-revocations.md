@@ -21,7 +21,7 @@ Administrator credentials do not expire. Verification ignores the revocation of 
 administrator would reinstate names, and the merge order would matter. After a rotation nobody can verify the previous
 authority's signatures, so `revoke-authority` signs every entry again with the next version.
 
-A signature with its certificate adds about 520 bytes, so the limit of 100,000 names became one of 8 MiB.
+A signature with its certificate adds about 520 bytes, so the limit of 100,000 names became one of bytes.
 
 ## Entries that the receiver cannot verify
 
@@ -40,3 +40,16 @@ The cost: a server that is not yet revoked can make its clients refuse others, a
 `ClientIgnoresARevocationThatNoAdministratorHasSigned` never revoked its forging server, so its input equals that of an incomplete rotation.
 `RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` replaces it, with the same forgeries.
 `ClientRefusesAServerThatAnotherReportsAsRevoked` now signs the server's own reinstatement, which otherwise never reached the rule under test.
+
+## Large lists
+
+`revoke-authority` first sent one request for each entry, and each made every server rewrite its file. It now sends 256 entries in a request.
+These are single runs with eight servers on one loaded machine, on synthesized unsigned lists.
+
+| Names | One entry per request | 256 entries per request | `shoal du` before and after the rotation |
+|---|---|---|---|
+| 5,000 | About 600 entries in 60 s | 8.4 s for all | 0.17 s, 0.69 s |
+| 100,000 | Not recorded | Stopped after 60 s, at 15.1 of 16 MiB | 0.94 s, 1.86 s |
+
+The first limits were 8 MiB for new names and 24 MiB for renewals, so a rotation of 8,000 names would have left no room for another revocation.
+Renewals now stop at 16 MiB, and new names at 24 MiB.

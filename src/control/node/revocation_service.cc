@@ -20,9 +20,7 @@ namespace {
 constexpr const char* kPath = "revocations";
 constexpr std::uint32_t kFormatVersion = 1;
 // The list is one message and one record file.
-constexpr std::size_t kMaxListBytes = 8 * kMiB;
-// The signatures that a rotation adds may extend it to this size.
-constexpr std::size_t kMaxRenewedListBytes = 24 * kMiB;
+constexpr std::size_t kMaxListBytes = 24 * kMiB;
 // This many servers confirm a revocation without a valid signature, so that an erased store recovers it.
 constexpr std::size_t kMinHolderCount = 2;
 constexpr Duration kPollInterval = 3s;
@@ -135,7 +133,8 @@ Task<Status> RevocationService::execute_request(Peer peer, Bytes body, pb::Revoc
   if (is_client_role(peer.role))
     co_return Error{ErrorCode::kAccessDenied, "a client credential cannot use the revocation list"};
   SHOAL_CO_ASSIGN(const auto request, decode_body<pb::RevocationRequest>(body));
-  if (peer.role != Role::kAdministrator && (request.has_change() || request.lists_uses()))
+  if (peer.role != Role::kAdministrator &&
+      (request.has_change() || request.has_renewals() || request.lists_uses()))
     co_return Error{ErrorCode::kAccessDenied, "the request needs an administrator credential"};
   if (request.has_change()) SHOAL_CO_TRY(check_change(peer, request.change()));
   if (request.lists_uses()) list_uses(request, response);
@@ -143,6 +142,12 @@ Task<Status> RevocationService::execute_request(Peer peer, Bytes body, pb::Revoc
     if (!is_authentic(transport_.get_tls_context(), request.change()))
       co_return Error{ErrorCode::kAccessDenied, "the change has no valid signature of an administrator"};
     if (list_.merge_entry(request.change())) enforce_list();
+    co_return co_await save_list();
+  }
+  if (request.has_renewals()) {
+    if (list_.merge_entries(
+            select_authentic_changes(transport_.get_tls_context(), list_, request.renewals())))
+      enforce_list();
     co_return co_await save_list();
   }
   if (request.known_digest() != list_.get_digest()) *response.mutable_list() = list_.get_entries();
@@ -154,10 +159,10 @@ Status RevocationService::check_change(const Peer& peer, const pb::Revocation& c
   if (!pb::Revocation::Kind_IsValid(change.kind()))
     return make_error(ErrorCode::kInvalidArgument, "unknown revocation kind {}",
                       static_cast<int>(change.kind()));
-  const bool is_listed = list_.get_entry(change.kind(), change.name()).version() != 0;
-  const std::size_t max_bytes = is_listed ? kMaxRenewedListBytes : kMaxListBytes;
-  if (change.kind() == pb::Revocation::CREDENTIAL && list_.get_entries().ByteSizeLong() >= max_bytes)
-    return make_error(ErrorCode::kNotPermitted, "the revocation list is full: max_bytes={}", max_bytes);
+  if (change.kind() == pb::Revocation::CREDENTIAL &&
+      list_.get_entry(change.kind(), change.name()).version() == 0 &&
+      list_.get_entries().ByteSizeLong() >= kMaxListBytes)
+    return make_error(ErrorCode::kNotPermitted, "the revocation list is full: max_bytes={}", kMaxListBytes);
   const std::optional<ConnectionInfo> caller = transport_.describe_connection(peer.connection_id);
   if (!caller) return ErrorCode::kUnavailable;
   if (!change.is_revoked()) return {};

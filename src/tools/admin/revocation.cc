@@ -12,6 +12,10 @@ namespace {
 
 // A reply may list the credentials of 12,000 clients.
 constexpr std::size_t kMaxConcurrentCallCount = 128;
+// For each request, a server verifies the signatures on its event loop and rewrites its whole list.
+constexpr int kRenewalBatchSize = 256;
+// Leaves 8 MiB of a server's limit for new names. Further entries stay in force as unverified ones.
+constexpr std::size_t kMaxRenewedListBytes = 16 * kMiB;
 
 Task<Status> query_server(Transport& transport, const TlsContext& administrator, Address address,
                           pb::RevocationRequest request, Duration timeout, CredentialSurvey& survey,
@@ -91,12 +95,22 @@ Status check_effect(const RevocationChange& change, const RevocationResult& effe
   return {};
 }
 
-Task<Result<CredentialSurvey>> publish_entry(Transport& transport, const TlsContext& administrator,
-                                             const RevocationTargets& targets, pb::Revocation entry) {
-  SHOAL_CO_TRY(sign_revocation(administrator, entry));
-  pb::RevocationRequest request;
-  *request.mutable_change() = std::move(entry);
-  co_return co_await query_servers(transport, administrator, targets, request);
+Result<std::vector<pb::RevocationRequest>> build_renewal_requests(const TlsContext& administrator,
+                                                                  const pb::RevocationList& list) {
+  std::vector<pb::RevocationRequest> requests;
+  std::size_t list_bytes = list.ByteSizeLong();
+  for (const pb::Revocation& entry : list.entries()) {
+    if (has_preferred_signature(administrator, entry)) continue;
+    pb::Revocation renewal = entry;
+    renewal.set_version(entry.version() + 1);
+    SHOAL_TRY(sign_revocation(administrator, renewal));
+    list_bytes = list_bytes + renewal.ByteSizeLong() - entry.ByteSizeLong();
+    if (list_bytes > kMaxRenewedListBytes) break;
+    if (requests.empty() || requests.back().renewals().entries_size() == kRenewalBatchSize)
+      requests.emplace_back();
+    *requests.back().mutable_renewals()->add_entries() = std::move(renewal);
+  }
+  return requests;
 }
 
 }  // namespace
@@ -139,18 +153,20 @@ Task<Result<RevocationResult>> change_revocation(Transport& transport, TlsContex
   if (change.is_dry_run) co_return result;
   // The time also orders this change after one that only unreachable servers have.
   entry.set_version(std::max(version + 1, transport.get_loop().get_wall_time_ns()));
+  SHOAL_CO_TRY(sign_revocation(administrator, entry));
+  request.set_dry_run(false);
+  request.set_lists_uses(false);
   SHOAL_CO_ASSIGN(const CredentialSurvey applied,
-                  co_await publish_entry(transport, administrator, targets, entry));
+                  co_await query_servers(transport, administrator, targets, request));
   result.failures = applied.failures;
   if (change.kind != pb::Revocation::AUTHORITY || !change.is_revoked) co_return result;
   // No process can verify a signature of the previous authority once its credential file is pruned.
-  const pb::RevocationList list = survey.revocations.get_entries();
-  for (pb::Revocation listed : list.entries()) {
-    const bool is_replaced = listed.kind() == change.kind && listed.name() == change.name;
-    if (is_replaced || has_preferred_signature(administrator, listed)) continue;
-    listed.set_version(listed.version() + 1);
+  RevocationList list = survey.revocations;
+  list.merge_entry(entry);
+  SHOAL_CO_ASSIGN(const auto renewal_requests, build_renewal_requests(administrator, list.get_entries()));
+  for (const pb::RevocationRequest& renewal_request : renewal_requests) {
     SHOAL_CO_ASSIGN(const CredentialSurvey renewed,
-                    co_await publish_entry(transport, administrator, targets, listed));
+                    co_await query_servers(transport, administrator, targets, renewal_request));
     result.failures.insert(renewed.failures.begin(), renewed.failures.end());
   }
   co_return result;
