@@ -69,6 +69,7 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
     co_return is_applied;
   }
   Task<> wait_until_applied() override { co_return; }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return attributes_.size < announced_size_; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
   void extend_watch(MonotonicTime expiry_time) override {
     has_watch_lapsed_ |= expiry_time_ != MonotonicTime() && loop_.now() >= expiry_time_;
@@ -225,6 +226,7 @@ class ModelMapping final : public FileCache {
   // Only a recall or an expiry removes the page, so a load also detects a missing recall after the write.
   void add_attributes(const Attributes& /*attributes*/) override {}
   Task<> wait_until_applied() override { co_return; }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return false; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
   void extend_watch(MonotonicTime expiry_time) override {
     if (loop_.now() < std::exchange(expiry_time_, expiry_time)) return;
@@ -374,15 +376,21 @@ void run_leased_watchers(Simulation& simulation) {
   extend_file({2, 3});
   simulation.run_for(30s);
   verify_idle_owner();
+  // The proxies lease the file again while the write still waits for this watcher.
+  caches.back()->delay_growth(5 * kLongWatchTerm);
+  extend_file({4});
+  caches.back()->delay_growth(0s);
+  simulation.run_for(1min);
+  verify_idle_owner();
   simulation.get_network().isolate("watcher0");
   move_file_authority(test_bed, inode_id);
-  extend_file({4, 5, 6});
+  extend_file({5, 6, 7});
   simulation.get_network().heal();
   simulation.run_for(30s);
   expect_value(simulation.run_task(test_bed.get_client().unlink(location)), "unlink");
   simulation.run_for(3 * kOrphanGracePeriod);
   for (ModelCache* cache : caches) {
-    expect_true(expect_value(simulation.run_task(cache->get_file().read(0, 10)), "read").view() == "xxxxxx",
+    expect_true(expect_value(simulation.run_task(cache->get_file().read(0, 10)), "read").view() == "xxxxxxx",
                 "an unlinked file has lost its content");
     cache->stop_watch();
     cache->close_file();

@@ -20,6 +20,7 @@ class EmptyCache final : public FileCache {
  public:
   void add_attributes(const Attributes& /*attributes*/) override {}
   Task<> wait_until_applied() override { co_return; }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return false; }
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
   void extend_watch(MonotonicTime /*expiry_time*/) override {}
   Task<> remove_pages(PageRanges /*pages*/) override { co_return; }

@@ -18,6 +18,8 @@ class FileCache {
   // Starts to remove whatever is older than `attributes`, which may be older than earlier ones.
   virtual void add_attributes(const Attributes& attributes) = 0;
   virtual Task<> wait_until_applied() = 0;
+  // True while the cache may use a page or size that is older than the attributes that it has.
+  [[nodiscard]] virtual bool has_unapplied_attributes() const = 0;
   // Returns false once only the size remains to be applied, if that may need pages that the writer has
   // pinned.
   virtual Task<bool> try_wait_until_applied() {

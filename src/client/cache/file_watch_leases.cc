@@ -30,7 +30,11 @@ bool FileWatches::try_apply_lease(Watch& watch) {
   const MonotonicTime now = session_.get_loop().now();
   const MonotonicTime expiry_time = lease->get_expiry_time() - kSizeGracePeriod;
   if (expiry_time <= now + kWatchRequestMargin + 2 * kRenewalCheckPeriod) return false;
-  const bool may_have_changed = watch.lease.lease.lock() != lease || now >= watch.get_expiry_time();
+  if (watch.lease.lease.lock() != lease || now >= watch.get_expiry_time()) {
+    cache->add_attributes(session_.import_attributes(lease->reply.response.outcome().attributes()));
+    // A change that precedes the lease may still wait for this cache, but only while the owner gets renewals.
+    if (watch.expiry_time != MonotonicTime() && cache->has_unapplied_attributes()) return false;
+  }
   end_expired_permit(watch);
   watch.lease = {lease};
   watch.lease_expiry_time = expiry_time;
@@ -39,8 +43,6 @@ bool FileWatches::try_apply_lease(Watch& watch) {
   watch.lease_retry_delay = kFirstLeaseRetryDelay;
   watch.start_time = now;
   cache->extend_watch(watch.get_expiry_time());
-  if (may_have_changed)
-    cache->add_attributes(session_.import_attributes(lease->reply.response.outcome().attributes()));
   return true;
 }
 

@@ -31,6 +31,9 @@ class CacheUpdater {
 
   Task<> wait_until_applied();
   // See FileCache.
+  [[nodiscard]] bool has_unapplied_attributes() const {
+    return finished_count_ != scheduled_count_ || !file_.kernel_size->is_exact();
+  }
   Task<bool> try_wait_until_applied();
   // Waits for a pass after the last schedule_update.
   Task<> wait_for_pass();

@@ -74,6 +74,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
 
   void add_attributes(const Attributes& attributes) override;
   Task<> wait_until_applied() override { return updater_.wait_until_applied(); }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return updater_.has_unapplied_attributes(); }
   Task<bool> try_wait_until_applied() override { return updater_.try_wait_until_applied(); }
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { file_.kernel_file.set_expiry_time(expiry_time); }
