@@ -289,3 +289,20 @@ Open after `36b2ff0`:
 - `leader-with-packet-loss` with seed 5009: p99 is 304 ms, against 2 ms before the fault.
 - On an emulated Linux 6.1, `RequestCountsDoNotDependOnTheDepth` and `RemoteChangesAreVisibleAtOnce` fail on their request counts. The emulator may be
   too slow for the leases. `OwnChangesAreVisibleAtOnce` and `StoppedMountGivesNoStaleAnswer` did not finish, and most older mount tests were not repeated.
+
+## A proxy's lease ended the wait for a slow watcher
+
+**Symptom.** In the full plan on `3e77023a`, after the outage of `roll-back`, an append took 3.8 s. Six `sendfile` calls on another mount then gave the old size, for at least 0.15 s after it had returned.
+
+**Cause.** The owner waits for a watcher as long as that one renews. A watcher that had not applied the change could get a proxy's lease on the new attributes, and stop renewing.
+The owner's wait then ended, while the lease kept the watchdog from removing the size. The record does not show the lease, so this cause is inferred from the symptom and the code.
+
+**Fix.** A lease replaces an owner's watch only once the cache has applied its attributes. `leased-watchers` now has a slow watcher: 8 of 8 seeds failed without the rule, and 0 of 24 with it.
+Granting no lease during a notification was not built: a new leader would not know of the notification, and one slow mount would send all readers to the owner.
+
+## Changed rules
+
+| Rule | Change | Why |
+|---|---|---|
+| `version-regression` | Covers loads beside writes, and `sendfile` after an overwrite. `RequiresACachedReadToSeeWhatAnEarlierCallHasSeen` replaces `RequiresACachedReadToSeeOnlyTheUpdatesThatHaveReturned` | [Page permits](page-permits.md) fixed finding 18 |
+| `request-count` | A count that a move overlaps is repeated, whatever its result. The limits are unchanged | The controller levels bytes at any time, and the counters include the requests of its moves |
