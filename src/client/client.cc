@@ -28,15 +28,7 @@ Task<> Client::disconnect(Duration timeout) {
   while (session_->has_pending_cleanup() && loop.now() < deadline) co_await sleep_for(loop, 10ms);
 }
 
-bool Client::has_unreachable_set() {
-  return std::ranges::any_of(session_->layout.get_sets(), [this](const auto& item) {
-    return session_->router.is_unreachable(item.first);
-  });
-}
-
 RecallHooks& Client::get_recall_hooks() { return session_->leases.recall_hooks; }
-
-Task<> Client::keep_lease_valid(LeaseRef lease) { return session_->leases.keep_valid(std::move(lease)); }
 
 const Router& Client::get_router() const { return session_->router; }
 

@@ -135,8 +135,6 @@ class Client {
 
   // For a cache that answers under the LeaseRef of a result.
   RecallHooks& get_recall_hooks();
-  // Renews `lease` until it is cancelled. Returns within a term of the lease's recall or expiry.
-  Task<> keep_lease_valid(LeaseRef lease);
 
   // For a FileCache; see client/cache/file_watches.h and client/cache/page_lease.h.
   FileWatches& get_watches();
@@ -163,8 +161,6 @@ class Client {
   // it, servers do that cleanup themselves after a delay. No file may be opened afterwards.
   Task<> disconnect(Duration timeout);
 
-  // True if this session has been searching for some set's leader for longer than a failover takes.
-  bool has_unreachable_set();
   [[nodiscard]] const Router& get_router() const;
 
  private:

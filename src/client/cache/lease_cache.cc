@@ -119,15 +119,6 @@ Task<> LeaseCache::renew_lease(LeaseRef reference) {
     co_await request_again(*reference.lease.lock(), /*is_recurring=*/false);
 }
 
-Task<> LeaseCache::keep_valid(LeaseRef reference) {
-  EventLoop& loop = router_.get_loop();
-  while (loop.now() < reference.get_expiry_time()) {
-    ReadLease& lease = *reference.lease.lock();
-    refresh_lease(lease);
-    co_await sleep_for(loop, lease.term / 6);
-  }
-}
-
 void LeaseCache::run_hooks(const LeaseList& ended_leases) {
   for (const std::shared_ptr<ReadLease>& lease : ended_leases) recall_hooks.run_hooks(lease->key, nullptr);
 }

@@ -35,8 +35,6 @@ class LeaseCache {
   const pb::Attributes* find_shared_attributes(InodeId inode_id);
   // Answers from the cache or through the proxy. It pays for an inode that has shared attributes.
   Task<SetReply> read_shared(LeasedRead read);
-  // See Client::keep_lease_valid.
-  Task<> keep_valid(LeaseRef reference);
   // Renews the lease now, unless it has ended. Returns once the reply has been applied.
   Task<> renew_lease(LeaseRef reference);
 

@@ -52,8 +52,6 @@ class FileLocks {
   Task<Status> check_locks();
   // As check_locks, but asks the set whenever there are locks, since an eviction ends them within their term.
   Task<Status> confirm_locks();
-  // False if check_locks would succeed without a request.
-  [[nodiscard]] bool may_have_expired() const { return has_expired_ || is_renewal_overdue(); }
   // Returns the timestamp since which the file has been locked without a gap, or 0 if this session has no
   // lock.
   [[nodiscard]] Timestamp get_locked_since() const { return locks_.empty() ? 0 : locked_since_; }
