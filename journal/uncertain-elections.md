@@ -30,7 +30,7 @@ The record is stale only if the empty server reports last, within 50 ms of anoth
 pausing the store's followers never hit it. `DiskConfirmationTest` supplies the stale record.
 
 **Two damaged last frames.** Four runs damaged both copies of an acknowledged frame: by a flipped bit or by zeros, with one or all hosts rebooted. Each gave `ENOENT`
-and `healthy`, on 69df01d7 too. A prototype made that election wait for a consent that covers only the frames. Confirming the disks would not do, since two
+and `healthy`, on 69df01d7 too. Commit 4e608428 made that election wait for a consent that covers only the frames. Confirming the disks would not do, since two
 confirmed members could elect without the third. It was rejected: the loss needs two damaged disks, whereas every power loss that tears two writes would need an administrator.
 
 **Forgotten terms.** A restored disk also forgets terms, so the confirmed members reused one. In `restored-disk-forgets-terms` the absent member then

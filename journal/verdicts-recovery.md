@@ -14,7 +14,7 @@
 | A full volume refuses the repair | `full-volume-refuses-repair` | Fixed | The recovery may use the reserve |
 | The status asks for a repair after 8 revivals | `revival-with-high-id-counter` | Fixed | That warning and the adoption of counts are gone |
 | A restore waits for a lost set without slots | `restore-waits-for-empty-set` | Fixed | The unchanged test passes |
-| A revived source waits for its destination | `revived-source-waits-for-destination` | Clear error | Every recovery needs every set, and the status names the missing one |
+| A revived source waits for its destination | `revived-source-waits-for-destination` | Open: the whole volume now waits | Every recovery needs every set, and the status names the missing one |
 | A revival undoes half of a rename | `revival-splits-rename` | No fix is possible, with one case open | Rename `a` on the intact set to `b`, or to `c`, on the revived one. Once the transaction's records are collected, every surviving disk is the same in both histories, so no server can restore the name. The file is in `/lost+found`, and a directory has one name before any client is served |
 | An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Fixed for revivals | The write time and the epoch of an existing chunk show every loss. A check of all files has no time to compare with, so there it stays a spurious `EIO` that `--accept` ends |
 | A lost write leaves a published file empty | `revival-publishes-empty-file` | Clear error | The library and the mount give `EIO` |
