@@ -6,7 +6,7 @@
 | A restored disk is confirmed | `restored-disk-confirmed` | No fix is possible | Histories 1 and 2 below. The command needs consent, ids are skipped, and the absent member saves what its log has |
 | A virtual machine is restored with its memory, and no running server has a later mark of it | None | No fix is possible | Histories 3 and 4 below |
 | The same, but the store or a running member has a later mark | None | Open | See the review below |
-| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `torn-last-frames` has history 5 | No fix is possible | Histories 5 and 6 below |
+| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `two-damaged-last-frames` | Turned into a clear error | It gave `ENOENT` before. Histories 5 and 6 below now both wait for consent |
 | A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
 | A leader's state differs: other memory | None | No bug | ext4 gives the same result, and the design promises nothing for faulty memory: see the review below. A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a bulk payload of a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
 | ext4 without a journal | `unjournaled-ext4-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
@@ -20,7 +20,7 @@ A set has the members A, B and C. B receives nothing after time T.
 5. All lose power while A and C write a change, so both writes are torn. All start.
 6. A and C acknowledge that change, all lose power, and the same sectors are then zeroed on both disks. All start.
 
-In each pair, A, B and the store have the same disks and memory. The set must continue in 1, 3 and 5, where at most one replica has failed, so it does in 2, 4 and 6.
+In each pair, A, B and the store have the same disks and memory. The set must continue in 1 and 3, where one replica has failed, so it does in 2 and 4.
 A hypervisor's generation id could tell 3 from 4 only where the hypervisor provides one.
 
 ## Review by a second model
@@ -29,7 +29,7 @@ A hypervisor's generation id could tell 3 from 4 only where the hypervisor provi
 |---|---|---|
 | A confirmed restored disk | Returned the absent member from a term that the disk had forgotten | Refuted in part. The histories excuse only the changes before the confirmation, but a later one was lost too. [Fixed](uncertain-elections.md), as were drains and revivals. The rest stands: a witness of each commit outside the set would break P6 |
 | A restored virtual machine | Read what the servers do with evidence that the histories exclude | Refuted in part. The store usually has a mark at most 10 s old, which tells 3 from 4. But `Rejoin::check_own_mark` refutes only a member that is rejoining, and `Ballot::satisfies` ignores marks for a proven majority. Such a member also reuses terms. Not reproduced, since the suite cannot restore a process |
-| Two torn frames elect without consent | Damaged an acknowledged last frame on two members, by a flipped bit or by zeros, with one or all hosts rebooted | All four cases give `ENOENT` and `healthy`, on 69df01d7 too: the rule for unanimous elections is unchanged. It had no known issue |
+| Two torn frames elect without consent | Damaged an acknowledged last frame on two members, by a flipped bit or by zeros, with one or all hosts rebooted | All four cases gave `ENOENT` and `healthy`, on 69df01d7 too. The set now waits for consent |
 | A flipped buffered key is detected | Let the leader flush before the lookup | Refuted, and fixed |
 | Other memory | Flipped one bit of a synced file's name in the memory of an emulated Linux 6.12 with journaled ext4 | `stat` gave `ENOENT`, the listing had the wrong name, and the kernel logged nothing |
 | The checksum migration | Upgraded 130,000 files (a 64 MiB index) that 69df01d7 wrote until it was killed. Once with 20 restarts, a rebuild, a move and `fsck`, and once with 22 of 358 MiB available, both under writes | Every file was intact, and no call failed. The index peaked at 2.25 times its size. On the nearly full set the migration paused until files were removed |
