@@ -70,6 +70,16 @@ It needs a preemptible kernel, so no test of the suite runs it. These are reads 
 | 100 ms, and the page is mapped | 0 of 7 | 7 of 14 |
 | 100 ms, and the reader's mount appends | 4 of 8 | 5 of 15 |
 
+The mapped case looked like a regression, so it was repeated with `pread` and 100 ms, in four virtual machines for each build, all at once.
+
+| Case | 69df01d7 | With the eviction |
+|---|---|---|
+| The page is mapped, 12 runs | 56 of 143, or 39%. Single runs gave 26 to 67% | 60 of 128, or 47%. Single runs gave 17 to 75% |
+| It is not mapped, 4 runs | 15 of 39 | 0 of 40 |
+
+Every mapped run of both builds gave zeros, and the difference is not significant (p = 0.2 if appends are independent). The 0 of 7 did not recur; at 39% its probability is 3%.
+69df01d7 has no mechanism for this case. Its `synchronize_once` invalidates the page and raises the size without waiting for a reference, as `run_pass` does when the eviction fails.
+
 The first version of the eviction had these faults. Each false timeout stalled a writer for 200 ms, and suspended the eviction for 10 s.
 
 | Fault | Correction |
