@@ -73,3 +73,9 @@ One run each, with 300,000 renamed files of one byte in one wide directory on tw
 | `FileIsUnverifiedWhileAWriteFromBeforeTheRevivalIsOpen` | Such a file is marked. Replaced by `ReportsASuspectFile`, beside `fsck-omits-interrupted-writes` |
 | `restore-drops-revival`, `restore-adopts-revoked-members`, `isolated-former-members-confirm-writes` | They also wait for the end of the recovery before their next step |
 | Those that read a file whose lost rename left the revived set, that run a workload until just before the failure, or whose survivor missed a recovery | They accept the marks, and then check the content as before |
+
+## One member could start a recovery
+
+The upgrade starts a recovery when heartbeats show a revival by an earlier release. Once a heartbeat also reported uncounted revivals, the scenario `diverged-state`
+failed on 5 of 5 seeds: one member's changed `revival_version` fenced the volume and evicted every client. The controller now takes the second greatest reported count.
+Taking the leader's was rejected, because the diverged member can lead. The scenario is unchanged.

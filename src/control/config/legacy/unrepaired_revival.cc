@@ -10,9 +10,13 @@ bool has_unrepaired_revival(const ServerMonitor& monitor) {
   // Releases before 0.3.0 kept no count.
   const auto was_revived = [](const auto& set) { return set.second.revival().version() != 0; };
   std::uint64_t revival_count = std::ranges::any_of(configuration.get_sets(), was_revived) ? 1 : 0;
+  // A count needs two reports, so that one diverged member cannot stop the volume.
+  std::uint64_t max_reported_count = 0;
   for (const auto& [name, report] : monitor.get_reports()) {
-    if (report.heartbeat.volume_id() == volume.id())
-      revival_count = std::max(revival_count, report.heartbeat.revival_count());
+    if (report.heartbeat.volume_id() != volume.id()) continue;
+    const std::uint64_t reported_count = report.heartbeat.revival_count();
+    revival_count = std::max(revival_count, std::min(reported_count, max_reported_count));
+    max_reported_count = std::max(max_reported_count, reported_count);
   }
   const VolumeLayout& layout = configuration.get_layout();
   return std::max(revival_count, layout.get_revival_count()) > layout.get_repaired_revival_count();
