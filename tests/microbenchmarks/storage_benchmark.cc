@@ -113,7 +113,7 @@ class StorageBenchmark {
     while (latencies.size() < options_.entry_count) {
       while (append_times.size() < options_.window && engine_->get_last_index() < options_.entry_count) {
         engine_->append(std::make_shared<const LogEntry>(
-            LogEntry{engine_->get_last_index() + 1, 1, 0, command, {payload_}}));
+            LogEntry{engine_->get_last_index() + 1, 1, 0, command, {payload_}, std::nullopt}));
         append_times.push_back(loop_.now());
       }
       engine_->request_sync();
