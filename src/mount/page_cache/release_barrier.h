@@ -41,8 +41,12 @@ class ReleaseBarrier {
     std::uint64_t handle_id = 0;
     Request* read = nullptr;
     MonotonicTime start_time;
-    bool is_read_ahead = false;  // False if that is unknown.
+    bool is_read_ahead = false;                             // False if that is unknown.
+    std::optional<Duration> first_cpu_time = std::nullopt;  // Of the thread of `read`, at the first poll.
   };
+
+  // True if the thread of the unanswered `request.read` is known not to wait for it.
+  static bool has_thread_continued(PendingRequest& request);
 
   // Fails stalled read-ahead. Returns true if a request up to `max_request_id` must still be awaited.
   bool poll_requests(std::uint64_t max_request_id);

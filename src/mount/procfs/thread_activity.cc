@@ -11,8 +11,6 @@
 namespace shoal {
 namespace {
 
-// The submitter of an asynchronous call may never go to sleep. Any other caller sleeps within this CPU time.
-constexpr Duration kMaxCpuTimeBeforeSleep = 10ms;
 constexpr Duration kCpuTimeCheckPeriod = 1ms;
 
 // The result is empty for a runnable thread, and for one that the mount may not trace.
@@ -22,17 +20,30 @@ std::string read_sleeping_function(pid_t thread_id) {
   return function_name == "0" ? "" : function_name;
 }
 
-// No value if the thread is not visible.
+}  // namespace
+
 std::optional<Duration> read_cpu_time(pid_t thread_id) {
   std::int64_t time_ns = 0;
   if (!(std::ifstream(make_thread_file_path(thread_id, "schedstat")) >> time_ns)) return std::nullopt;
   return time_ns * 1ns;
 }
 
-}  // namespace
+bool has_thread_ended(pid_t thread_id) {
+  return thread_id != 0 && ::kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
+bool may_be_in_direct_io(pid_t thread_id) {
+  // FUSE; iomap, as in ext4 and XFS; NFS and the older block helpers; block devices.
+  constexpr auto kNameParts =
+      std::to_array<std::string_view>({"request_wait_answer", "dio_", "_direct_", "bio_", "blk_io_schedule"});
+  const std::string function_name = read_sleeping_function(thread_id);
+  return function_name.empty() || std::ranges::any_of(kNameParts, [&](std::string_view part) {
+           return function_name.find(part) != std::string::npos;
+         });
+}
 
 bool is_idle_outside_fuse(pid_t thread_id) {
-  if (thread_id != 0 && ::kill(thread_id, 0) != 0 && errno == ESRCH) return true;
+  if (has_thread_ended(thread_id)) return true;
   const std::string function_name = read_sleeping_function(thread_id);
   return !function_name.empty() && !function_name.starts_with("request_wait_answer") &&
          function_name.find("fuse") == std::string::npos;

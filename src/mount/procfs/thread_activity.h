@@ -14,6 +14,16 @@ constexpr Duration kRequiredCallTimeout = 1s;
 // For find_call_unless_busy. It expires only if the caller gets almost no CPU time.
 constexpr Duration kPreemptedCallerTimeout = 30s;
 
+// A thread that waits for a request sleeps within this CPU time. An asynchronous submitter may never sleep.
+constexpr Duration kMaxCpuTimeBeforeSleep = 10ms;
+
+// These two need no permission to trace the thread.
+bool has_thread_ended(pid_t thread_id);
+// No value if the thread is not visible.
+std::optional<Duration> read_cpu_time(pid_t thread_id);
+// True if the thread is runnable or untraceable, or waits for FUSE or for the direct I/O of a known file
+// system.
+bool may_be_in_direct_io(pid_t thread_id);
 // True if the thread has ended, or sleeps in a kernel function that does not belong to FUSE. Its unanswered
 // requests are then asynchronous. False if that is unknown.
 bool is_idle_outside_fuse(pid_t thread_id);

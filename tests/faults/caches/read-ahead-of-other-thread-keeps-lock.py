@@ -1,7 +1,7 @@
 """A closed file keeps its lock while read-ahead that another thread has started waits for an unreachable set.
 
-With --control, there is no partition. With --hidden-caller, the mount may not trace that thread, and each read-ahead
-has two pages.
+One such thread then sleeps, and one stays busy. With --control, there is no partition. With --hidden-caller, the mount
+may not trace them, and each read-ahead of the sleeping thread has two pages.
 """
 
 import fcntl
@@ -23,17 +23,20 @@ from harness import (
 
 IS_CALLER_HIDDEN = "--hidden-caller" in sys.argv
 HOLDER = """
-import concurrent.futures, fcntl, os, sys
-pool = concurrent.futures.ThreadPoolExecutor(1)
+import concurrent.futures, fcntl, hashlib, os, sys
+pool, busy_pool = (concurrent.futures.ThreadPoolExecutor(1) for _ in range(2))
 descriptor = os.open(sys.argv[1], os.O_RDONLY)
 fcntl.flock(descriptor, fcntl.LOCK_SH)
 print(flush=True)
 input()
 for index in range(24):
     pool.submit(os.posix_fadvise, descriptor, index << 20, int(sys.argv[2]), os.POSIX_FADV_WILLNEED).result()
+    busy_pool.submit(os.posix_fadvise, descriptor, (index << 20) + 65536, 4096, os.POSIX_FADV_WILLNEED).result()
+busy_pool.submit(hashlib.pbkdf2_hmac, "sha512", b"", b"", 2**31 - 1)
 os.close(descriptor)
 print(flush=True)
 sys.stdin.read()
+os._exit(0)
 """
 
 
