@@ -64,6 +64,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
       is_direct_io(info) ? 0 : info.fh, &request, is_read_ahead({offset, offset + length}));
   CachedFile& cache = *handle->inode->cache;
   if (!is_direct_io(info) && cache.allows_writable_mapping()) {
+    cache.get_remover().get_read_buffer_waiter().add_thread(request.get_thread_id());
     if (!co_await sync_barrier_.try_arm(client_.get_router().get_request_timeout()))
       co_return make_error(ErrorCode::kIo, "syncfs could not wait for stores to inode {}",
                            handle->inode->permissions.inode_id);

@@ -154,7 +154,8 @@ Task<Status> PageRemover::write_back(OpenFile& file, std::uint64_t offset, Bytes
   ++writeback_count_;
   probe_.record_writeback(pages);
   while (true) {
-    const Status status = co_await write_leased_content(file, offset, content);
+    const Status status =
+        co_await read_buffer_waiter_.run_writeback(write_leased_content(file, offset, content), pages);
     if (!status) file_.lease->record_failed_writeback();
     if (!status || !file_.kernel.waits_for_writeback()) co_return status;
     // Stores wait for the writeback, so only a direct read that has pinned a page can have changed it. A

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "mount/page_cache/file_state.h"
+#include "mount/page_cache/read_buffer_waiter.h"
 #include "mount/page_cache/writeback_probe.h"
 
 namespace shoal {
@@ -29,6 +30,7 @@ class PageRemover {
   // Call it if a mapping may exist whose writeback can no longer arrive. Reports its stores as lost.
   void record_disconnection();
   [[nodiscard]] bool is_probing_thread(pid_t thread_id) const { return probe_.is_probing_thread(thread_id); }
+  ReadBufferWaiter& get_read_buffer_waiter() { return read_buffer_waiter_; }
 
  private:
   Task<> remove_outdated_page(PageRange outdated_bytes);
@@ -40,6 +42,7 @@ class PageRemover {
 
   FileState& file_;
   WritebackProbe probe_;
+  ReadBufferWaiter read_buffer_waiter_{file_};
   std::uint64_t writeback_count_ = 0;
   MonotonicTime next_eviction_time_;
   bool is_writeback_finished_ = false;  // Every store is saved or reported as lost, and no other can follow.

@@ -1,37 +1,75 @@
 """A direct read from another mount has pinned a page of a shared mapping, which then moves to a third client.
 
-With --remapped, another mmap of the file on the same mount removes the page instead.
+If the read ends 1 s later, the page and the file must have its bytes. If it outlasts the move, an access to the page
+may fail instead. With --remapped, another mmap of the file on the same mount removes the page.
 """
-# Properties: seconds=10 timeout=170 variant=remapped
+# Properties: seconds=10 timeout=170 linux=6.16 variant=remapped
+import errno
 import mmap
 import os
 import signal
+import subprocess
 import sys
 import threading
 
 from harness import IS_CONTROL, LocalCluster, read_file, require_within, run_test, write_file
 
 
-def check_buffer():
-    cluster = LocalCluster(3)
-    holder, other, source = (cluster.add_mount() for _ in range(3))
-    write_file(other.path + "/source", b"new")
-    write_file(other.path + "/buffer", b"old")
+def load_buffer(buffer):
+    """Returns the bytes, or EFAULT where a load would raise SIGBUS."""
+    read_end, write_end = os.pipe()
+    try:
+        return os.read(read_end, os.write(write_end, buffer))
+    except OSError as error:
+        return errno.errorcode[error.errno]
+
+
+def read_during_removal(mounts, name, resume_delay=None, is_private=False):
+    """Returns the mapping's content. With is_private, the read's buffer is other memory, and a store changes the page."""
+    holder, other, source = mounts
+    write_file(other.path + name, b"old")
     descriptor = os.open(source.path + "/source", os.O_RDONLY | os.O_DIRECT)
-    buffer = mmap.mmap(os.open(holder.path + "/buffer", os.O_RDWR), 3)
+    mapping = mmap.mmap(os.open(holder.path + name, os.O_RDWR), 3)
+    buffer = bytearray(3) if is_private else mapping
+    if is_private:
+        mapping[:] = b"new"
+    if resume_delay:
+        # mmap blocks this interpreter's other threads, and starting a process sends a FLUSH to `source`.
+        script = f"read line; sleep {resume_delay}; kill -CONT {source.process_id}"
+        resumer = subprocess.Popen(["sh", "-c", script], stdin=subprocess.PIPE)
     os.kill(source.process_id, signal.SIGSTOP)
-    sizes = []
-    thread = threading.Thread(target=lambda: sizes.append(os.preadv(descriptor, [buffer], 0)))
+    os.waitpid(source.process_id, os.WUNTRACED)
+    thread = threading.Thread(target=os.preadv, args=(descriptor, [buffer], 0))
     thread.start()
-    stack_path = f"/proc/self/task/{thread.native_id}/stack"
-    require_within(lambda: b"request_wait_answer" in read_file(stack_path), 60, "the read waits for its reply")
+
+    def is_read_sent():
+        stack = read_file(f"/proc/self/task/{thread.native_id}/stack")
+        return b"request_wait_answer" in stack and b"fault" not in stack
+
+    require_within(is_read_sent, 60, "the read waits for its reply")
+    if resume_delay:
+        resumer.stdin.close()
     if not IS_CONTROL and "--remapped" in sys.argv:
-        mmap.mmap(os.open(holder.path + "/buffer", os.O_RDWR), 3)
+        mmap.mmap(os.open(holder.path + name, os.O_RDWR), 3)
     elif not IS_CONTROL:
-        read_file(other.path + "/buffer")
+        read_file(other.path + name)
     os.kill(source.process_id, signal.SIGCONT)
     thread.join()
-    return sizes == [3] and buffer[:] != b"new" and f"the read succeeded, but its bytes are lost: buffer={buffer[:]}"
+    return load_buffer(mapping)
 
 
-run_test(check_buffer)
+def check_buffers():
+    cluster = LocalCluster(3)
+    _, other, _ = mounts = [cluster.add_mount() for _ in range(3)]
+    write_file(other.path + "/source", b"new")
+    stalled = read_during_removal(mounts, "/stalled")
+    if stalled not in (b"new", "EFAULT"):
+        return f"the bytes of a stalled read are lost: mapping={stalled}"
+    unrelated = read_during_removal(mounts, "/unrelated", is_private=True)
+    if unrelated != b"new":
+        return f"a stalled read into other memory has affected the page: mapping={unrelated}"
+    resumed = (read_during_removal(mounts, "/resumed", resume_delay=1), read_file(other.path + "/resumed"))
+    return resumed != (b"new", b"new") and f"the bytes of a resumed read are lost: (mapping, file)={resumed}"
+
+
+run_test(check_buffers)
