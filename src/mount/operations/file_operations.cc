@@ -151,7 +151,7 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
   bool may_continue = false;
   if (is_append && !is_whole_call && !write.is_in_page_cache)
     may_continue = co_await may_have_further_request(kernel_, *handle.inode, call, write.thread_id, length);
-  if (is_append) handle.inode->append_turn.prepare_append(handle.file, may_continue);
+  if (is_append) handle.inode->append_turn.prepare_append(handle.file, write, may_continue);
   const Result<std::size_t> written_length = co_await write_content(caller, handle, std::move(write));
   if (is_append && (!may_continue || !written_length)) handle.inode->append_turn.end_turn();
   SHOAL_CO_TRY(written_length);

@@ -167,6 +167,7 @@ Task<Status> FileSystem::apply_attribute_changes(Request& request, NodeId node_i
     handle_id = files_.add_internal_handle(node_id, permissions);
   }
   files_.confirm_earlier_callers(inode_id);
+  if (const std::shared_ptr<OpenInode> file = files_.find_inode(inode_id)) file->append_turn.end_turn();
   const std::shared_ptr<CachedFile> cache = files_.find_cache(inode_id);
   // A later writeback would replace the requested time.
   if (cache && !changes.size && changes.modification_time.value_or(kCurrentTime) != kCurrentTime)

@@ -20,10 +20,12 @@ bool send_request_under_lock(const FileDescriptor& node) {
 
 }  // namespace
 
-void AppendTurn::prepare_append(const std::shared_ptr<OpenFile>& file, bool may_continue) {
-  if (holder_.lock() != file) end_turn();
+void AppendTurn::prepare_append(const std::shared_ptr<OpenFile>& file, const KernelWrite& write,
+                                bool may_continue) {
+  if (holder_.lock() != file || std::pair(write.thread_id, write.offset) != continuation_) end_turn();
   if (!may_continue) return;
   holder_ = file;
+  continuation_ = {write.thread_id, write.arrival.end};
   file->start_append_turn();
   if (tasks_.empty()) tasks_.spawn(wait_for_end_of_call());
 }

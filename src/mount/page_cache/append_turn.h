@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "mount/kernel/node_opener.h"
+#include "mount/page_cache/kernel_write.h"
 
 namespace shoal {
 
@@ -16,7 +17,7 @@ class AppendTurn {
       : opener_(loop, kernel, inode_id), lock_acquired_(loop) {}
 
   // Call it before each append. `may_continue` says that its call may have a further WRITE.
-  void prepare_append(const std::shared_ptr<OpenFile>& file, bool may_continue);
+  void prepare_append(const std::shared_ptr<OpenFile>& file, const KernelWrite& write, bool may_continue);
   // Call it once the call has ended, or has appended its last part.
   void end_turn();
   // The own thread's descriptor would make umount fail.
@@ -27,6 +28,7 @@ class AppendTurn {
 
   NodeOpener opener_;
   std::weak_ptr<OpenFile> holder_;
+  std::pair<pid_t, std::uint64_t> continuation_;  // The thread id and offset of the call's next WRITE.
   Notifier lock_acquired_;
   TaskScope tasks_;
 };

@@ -11,9 +11,9 @@ constexpr TurnSharing kExclusiveTurn{.group = 1, .capacity = 1};
 
 }  // namespace
 
-Task<AppendTurns::Guard> AppendTurns::wait_for_turn(const pb::Append& append) {
-  const Key key(append.inode_id(), append.turn_id());
-  const bool keeps_turn = append.turn_id() != 0;
+Task<AppendTurns::Guard> AppendTurns::wait_for_turn(InodeId inode_id, std::uint64_t turn_id) {
+  const Key key(inode_id, turn_id);
+  const bool keeps_turn = turn_id != 0;
   const std::shared_ptr<Turn> turn =
       turns_.contains(key) ? turns_.at(key) : std::make_shared<Turn>(loop_, queues_);
   Guard guard = turn;

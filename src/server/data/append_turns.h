@@ -1,7 +1,7 @@
 // Lets one call's appends follow each other, when a kernel has split that call (journal/split-calls.md).
 //
-// A turn only delays the other appends. Each later part names the size that it expects, so it fails if the
-// turn has expired or the leader has changed, and another append has intervened.
+// A turn only delays other appends and truncations. Each later part names the size that it expects, so it
+// fails if the turn has expired or the leader has changed, and the size has changed.
 #pragma once
 
 #include <map>
@@ -18,8 +18,8 @@ class AppendTurns {
 
   explicit AppendTurns(EventLoop& loop) : loop_(loop), queues_(loop) {}
 
-  // Keep the result until the reply. Returns null after kMaxQueueWait.
-  Task<Guard> wait_for_turn(const pb::Append& append);
+  // Keep the result until the reply. Returns null after kMaxQueueWait. A `turn_id` of 0 keeps no turn.
+  Task<Guard> wait_for_turn(InodeId inode_id, std::uint64_t turn_id);
   void end_turn(const pb::AppendTurn& turn) { turns_.erase({turn.inode_id(), turn.turn_id()}); }
 
  private:

@@ -35,7 +35,9 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  const AppendTurns::Guard turn = co_await leader.append_turns.wait_for_turn(call.request.append());
+  const pb::Append& append = call.request.append();
+  const AppendTurns::Guard turn =
+      co_await leader.append_turns.wait_for_turn(append.inode_id(), append.turn_id());
   if (turn) co_return co_await run_mutation(leader, call, propose_append, Urgency::kImmediate);
   co_await leader.appends.defer_request(call.request, call.reply.response);
   co_return {};

@@ -54,6 +54,18 @@ void classify_space(const pb::SetRequest& request, const SpaceContext& context, 
   cost.space_class = classify_shrinking(*inode, stored_size - std::min(stored_size, changes.size()));
 }
 
+// The truncation also proceeds after a timeout, because the append can be waiting for a page of its client.
+Task<Status> serve_truncation(SetLeader& leader, LeaderCall& call) {
+  const AppendTurns::Guard turn =
+      co_await leader.append_turns.wait_for_turn(call.request.set_attributes().inode_id(), /*turn_id=*/0);
+  co_return co_await serve_mutation(leader, call);
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  return call.request.set_attributes().has_size() ? serve_truncation(leader, call)
+                                                  : serve_mutation(leader, call);
+}
+
 }  // namespace
 
 constinit const Operation kSetAttributesOperation{
@@ -66,7 +78,7 @@ constinit const Operation kSetAttributesOperation{
     .add_reads = add_reads,
     .classify_space = classify_space,
     .apply = apply_request,
-    .serve = serve_mutation,
+    .serve = serve_request,
 };
 
 }  // namespace shoal
