@@ -84,7 +84,7 @@ Task<Status> FileSystem::read_file(Request& request, fuse_file_info info, std::u
   if (request.is_answered()) co_return {};
   const DirectRead read{request.get_thread_id(), handle->inode->permissions.inode_id, offset, content};
   const DirectTransfer transfer{read.thread_id, read.inode_id, offset, content.size(), /*is_write=*/false};
-  SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer));
+  SHOAL_CO_TRY(co_await handle->read_guard.check_transfer(loop_, kernel_, transfer, handle->write_guard));
   if (request.is_answered()) co_return {};
   SHOAL_CO_TRY(co_await read_buffers_.store_if_mapped(read));
   request.send_reply(fuse_reply_buf, content.data(), content.size());
@@ -115,9 +115,10 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
   write.is_append |= cache.is_unknown_offset(write.offset);
   write.is_ambiguous = write.arrival.may_append && !write.is_append;
   if (!write.is_append && !write.is_in_page_cache) {
-    const DirectTransfer transfer{write.thread_id, inode_id, write.offset, write.content.size(),
-                                  /*is_write=*/true};
-    SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer));
+    const DirectTransfer transfer{write.thread_id,   inode_id,
+                                  write.offset,      write.content.size(),
+                                  /*is_write=*/true, write.arrival.extends_kernel_size};
+    SHOAL_CO_TRY(co_await handle.write_guard.check_transfer(loop_, kernel_, transfer, handle.read_guard));
   }
   const FileId file_id(kernel_.get_mount_point().device, inode_id);
   const bool inspects_overwrite =

@@ -110,6 +110,13 @@ SearchResult search_submission_queues(const DirectTransfer& transfer, FileId fil
   return max_result;
 }
 
+Task<SearchResult> run_search(KernelCaller& kernel, DirectTransfer transfer, FileId file_id) {
+  const std::function<int()> search = [transfer, file_id] {
+    return static_cast<int>(search_submission_queues(transfer, file_id));
+  };
+  co_return static_cast<SearchResult>(co_await kernel.call_as_application(search));
+}
+
 bool is_synchronous_transfer(const SystemCall& call, const DirectTransfer& transfer, FileId file_id) {
   const std::optional<int> descriptor =
       call.is_synchronous_read() ? static_cast<int>(call.arguments[0]) : call.find_written_descriptor();
@@ -126,10 +133,8 @@ bool may_be_asynchronous(const DirectTransfer& transfer) {
 }  // namespace
 
 Task<bool> FilePositionGuard::is_at_outdated_position(EventLoop& loop, KernelCaller& kernel,
-                                                      DirectTransfer transfer) {
-  const bool follows_asynchronous_call = last_call_.may_be_asynchronous &&
-                                         last_call_.min_offset <= transfer.offset &&
-                                         transfer.offset <= last_call_.max_offset;
+                                                      DirectTransfer transfer, bool is_opposite) {
+  const bool follows_asynchronous_call = last_call_.may_have_kept_position(transfer.offset);
   if (read_system_call_text(transfer.thread_id).empty()) co_return false;
   const FileId file_id(kernel.get_mount_point().device, transfer.inode_id);
   std::optional<SystemCall> call = co_await find_system_call(loop, transfer.thread_id, kCallDetectionTimeout);
@@ -139,12 +144,15 @@ Task<bool> FilePositionGuard::is_at_outdated_position(EventLoop& loop, KernelCal
   };
   if (has_correct_offset(follows_asynchronous_call)) co_return false;
   inspects_each_transfer_ |= call && uses_file_position(*call);
-  const std::function<int()> search = [transfer, file_id] {
-    return static_cast<int>(search_submission_queues(transfer, file_id));
-  };
-  const auto result = static_cast<SearchResult>(co_await kernel.call_as_application(search));
+  DirectTransfer previous = transfer;
+  previous.is_write = transfer.is_write != is_opposite;
+  const SearchResult result = co_await run_search(kernel, previous, file_id);
   if (result == SearchResult::kNoEntry) co_return false;
   if (!call) call = co_await find_call_unless_busy(loop, transfer.thread_id, kPreemptedCallerTimeout);
+  if (is_opposite && !(call && is_synchronous_transfer(*call, transfer, file_id))) {
+    const SearchResult own_result = co_await run_search(kernel, transfer, file_id);
+    co_return std::min(result, own_result) == SearchResult::kEntryForFile;
+  }
   co_return !has_correct_offset(follows_asynchronous_call && result == SearchResult::kEntryForFile);
 }
 
@@ -152,20 +160,22 @@ bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id) {
   return kernel.advances_file_position() || !read_system_call_text(thread_id).empty();
 }
 
-Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& kernel,
-                                               DirectTransfer transfer) {
+Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer,
+                                               FilePositionGuard& opposite) {
   if (transfer.length == 0 || kernel.advances_file_position()) co_return {};
-  if (has_failed_ || (begin_ <= transfer.offset && transfer.offset < end_)) {
-    const bool is_repetition = co_await is_at_outdated_position(loop, kernel, transfer);
-    has_failed_ |= is_repetition;
-    // After EOPNOTSUPP, a library would repeat the call synchronously, at the same wrong position.
-    if (is_repetition) {
-      co_return make_error(
-          ErrorCode::kIo,
-          "a call would repeat offset {} of inode {}, because the kernel has not advanced the "
-          "file position after an io_uring call with offset -1; use explicit offsets",
-          transfer.offset, transfer.inode_id);
-    }
+  bool is_repetition = false;
+  if (has_failed_ || (begin_ <= transfer.offset && transfer.offset < end_))
+    is_repetition = co_await is_at_outdated_position(loop, kernel, transfer, /*is_opposite=*/false);
+  if (!is_repetition && !opposite.last_call_.extends_file &&
+      opposite.last_call_.may_have_kept_position(transfer.offset))
+    is_repetition = co_await opposite.is_at_outdated_position(loop, kernel, transfer, /*is_opposite=*/true);
+  has_failed_ |= is_repetition;
+  // After EOPNOTSUPP, a library would repeat the call synchronously, at the same wrong position.
+  if (is_repetition) {
+    co_return make_error(ErrorCode::kIo,
+                         "a call would repeat offset {} of inode {}, because the kernel has not advanced the "
+                         "file position after an io_uring call with offset -1; use explicit offsets",
+                         transfer.offset, transfer.inode_id);
   }
   if (transfer.offset != end_) begin_ = transfer.offset;
   const bool may_continue_call = transfer.offset == end_ && may_fill_request(end_ - last_call_.max_offset, 1);
@@ -173,7 +183,8 @@ Task<Status> FilePositionGuard::check_transfer(EventLoop& loop, KernelCaller& ke
   const bool is_inspected = end_ == 0 || inspects_each_transfer_;
   last_call_ = {.min_offset = may_continue_call ? last_call_.min_offset : transfer.offset,
                 .max_offset = transfer.offset,
-                .may_be_asynchronous = !is_inspected || may_be_asynchronous(transfer)};
+                .may_be_asynchronous = !is_inspected || may_be_asynchronous(transfer),
+                .extends_file = transfer.extends_file};
   end_ = transfer.offset + transfer.length;
   co_return {};
 }

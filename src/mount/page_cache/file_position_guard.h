@@ -18,6 +18,7 @@ struct DirectTransfer {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   bool is_write = false;
+  bool extends_file = false;  // Some kernels advance the position after such a write.
 };
 
 // False if the kernel has that defect, and the mount may not trace the thread.
@@ -26,8 +27,10 @@ bool can_guard_file_position(const KernelCaller& kernel, pid_t thread_id);
 // One handle needs a guard for its reads, and one for its writes.
 class FilePositionGuard {
  public:
-  // Suspends only if `transfer` starts within the latest consecutive transfers. Fails with kIo.
-  Task<Status> check_transfer(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer);
+  // Suspends only if `transfer` starts within the latest consecutive transfers, or where the last call of
+  // `opposite` did, which is the guard of the handle's other direction. Fails with kIo.
+  Task<Status> check_transfer(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer,
+                              FilePositionGuard& opposite);
 
  private:
   // The bounds are those of the offset at which the call began.
@@ -35,9 +38,16 @@ class FilePositionGuard {
     std::uint64_t min_offset = 0;
     std::uint64_t max_offset = 0;
     bool may_be_asynchronous = false;
+    bool extends_file = false;
+
+    [[nodiscard]] bool may_have_kept_position(std::uint64_t offset) const {
+      return may_be_asynchronous && min_offset <= offset && offset <= max_offset;
+    }
   };
 
-  Task<bool> is_at_outdated_position(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer);
+  // `is_opposite` says that `transfer` has the other direction than the calls that this guard records.
+  Task<bool> is_at_outdated_position(EventLoop& loop, KernelCaller& kernel, DirectTransfer transfer,
+                                     bool is_opposite);
 
   std::uint64_t begin_ = 0;
   std::uint64_t end_ = 0;
