@@ -103,6 +103,8 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
     while (true) {
       Result<Attributes> attributes = co_await start();
       if (attributes) co_return attributes;
+      // The request has waited behind another client's append. With checked_uid, the caller repeats it.
+      if (attributes.code() == ErrorCode::kConflict && !changes.checked_uid) continue;
       SHOAL_CO_TRY(co_await lease->replace_lost_lease(access, attributes.error()));
     }
   };

@@ -96,8 +96,9 @@ Task<> propose_mutation(SetLeader& leader, LeaderCall& call, Urgency urgency) {
   RecordQueues::Ticket ticket = leader.stripe_gate.make_ticket();
   if (const std::optional<StripeAccess> access = find_stripe_access(call.request, call.payloads)) {
     co_await leader.stripe_gate.wait_for_access(find_written_inode(call.request), *access, ticket);
-    // A reservation would cancel an append. One under a page lease may be a writeback that a recall awaits.
-    if (call.request.has_reserve_chunks() && call.request.page_lease_id() == 0) {
+    const bool cancels_append = call.request.has_reserve_chunks() || call.request.has_set_attributes();
+    // A request under a page lease may be a writeback that a recall awaits, or may block one.
+    if (cancels_append && call.request.page_lease_id() == 0) {
       if (co_await leader.appends.try_defer_request(call.request, call.reply.response)) co_return;
     }
   }
