@@ -28,23 +28,20 @@ std::set<pid_t> list_process_threads(const std::set<pid_t>& thread_ids) {
 
 }  // namespace
 
-DirectReaderScan scan_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id) {
-  DirectReaderScan scan;
+std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id) {
+  std::vector<DirectReader> readers;
   for (const pid_t thread_id : list_process_threads(thread_ids)) {
     // read_system_call_text would keep a descriptor for each thread.
     std::string text;
     std::getline(std::ifstream(make_thread_file_path(thread_id, "syscall")), text);
     const std::optional<SystemCall> call = parse_system_call(text);
-    if (!call) continue;
-    const auto get_argument_file_id = [thread_id, &arguments = call->arguments](std::size_t index) {
-      return get_descriptor_file_id(thread_id, static_cast<int>(arguments.at(index)));
-    };
-    scan.has_mmap_call |= call->number == SYS_mmap && get_argument_file_id(4) == mapped_file_id;
-    if (!call->is_synchronous_read() || get_argument_file_id(0).first == mapped_file_id.first) continue;
+    if (!call || !call->is_synchronous_read()) continue;
+    if (get_descriptor_file_id(thread_id, static_cast<int>(call->arguments[0])).first == mapped_file_id.first)
+      continue;
     const DirectReader reader{thread_id, *call, read_read_call_count(thread_id)};
-    if (reader.read_call_count && is_read_in_progress(reader)) scan.readers.push_back(reader);
+    if (reader.read_call_count && is_read_in_progress(reader)) readers.push_back(reader);
   }
-  return scan;
+  return readers;
 }
 
 bool is_read_in_progress(const DirectReader& reader) {

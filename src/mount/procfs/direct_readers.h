@@ -15,14 +15,9 @@ struct DirectReader {
   std::optional<std::uint64_t> read_call_count;
 };
 
-struct DirectReaderScan {
-  std::vector<DirectReader> readers;
-  bool has_mmap_call = false;  // A thread sleeps in mmap of the scanned file.
-};
-
 // Blocks. Inspects every thread of the processes of `thread_ids`, and omits reads from the device of
 // `mapped_file_id`.
-DirectReaderScan scan_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id);
+std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id);
 // False once the call has returned, or sleeps for something other than its direct I/O.
 bool is_read_in_progress(const DirectReader& reader);
 // Waits for the lock of the reader's address space. True if its buffer is in a shared mapping of `pages`.
