@@ -34,7 +34,8 @@ Task<bool> may_have_further_request(KernelCaller& kernel, const OpenInode& inode
   if (length < kMinSplitRequestLength) co_return false;
   if (call) co_return may_fill_request(length, call->is_vectored_write() ? call->arguments[2] : 1);
   const SubmissionState state = read_submission_state(thread_id);
-  if (state != SubmissionState::kComplete) co_return true;
+  if (state != SubmissionState::kComplete)
+    co_return state == SubmissionState::kInProgress || may_fill_request(length, 1);
   // The caller holds the inode's lock, so every later WRITE belongs to its call.
   co_await kernel.wait_for_queued_requests(inode.permissions.inode_id);
   co_return inode.appends.has_waiting_append();
