@@ -2,7 +2,7 @@
 
 With --untraceable, the program is outside its mount's PID namespace, and so gets a cached handle of that file.
 """
-# Properties: seconds=10 variant=untraceable
+# Properties: seconds=10 linux=7.3 variant=untraceable variant_linux=6.1
 import sys
 
 from harness import LocalCluster, compile_program, reads_through_page_cache, run_command, run_test

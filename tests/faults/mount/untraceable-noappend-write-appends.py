@@ -9,6 +9,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, LocalCluster, read_file, require_timing, require_within, run_test
+from harness.kernel_size import has_size_expired
 
 RWF_NOAPPEND = 0x20
 
@@ -26,6 +27,7 @@ def check_offset():
     write = executor.submit(os.pwritev, descriptor, [b"a"], 0, RWF_NOAPPEND)
     require_within(lambda: b"fuse_" in read_file(stack_path), 60, "the write waits for its mount")
     require_timing(b"request_wait_answer" in read_file(stack_path), "the watchdog has blocked the write")
+    require_timing(not has_size_expired(descriptor), "the watch may have expired before the write")
     os.write(other_descriptor, b"bb")
     os.kill(first.process_id, signal.SIGCONT)
     if write.exception():
