@@ -23,5 +23,29 @@ One thread read into one mapped page for 6 s, while another mount read that page
 | Keep removed pages in a pipe, and compare them later | On paper: nothing says when a pin has ended, so the history would be unbounded or a guess |
 | Search `/proc` for a read into the page at each writeback | On paper: it misses AIO and `io_uring`. A long read waits for writeback itself, and would get false errors for pages that it has not pinned |
 
-**Tests.** `mount/direct-read-ends-during-writeback` in `tests/faults` fails without the fix. `mount/direct-read-into-mapping-is-lost` is an expected failure,
-and so is its variant `remapped`, in which a second `mmap` on the same mount removes the page.
+## Waiting for a synchronous reader
+
+During a removal's writeback, `ReadBufferWaiter` searches the threads of the processes that have opened or filled the file. It delays the reply while one sleeps in a direct read,
+and the retrieval then saves the bytes. After 5 s it reports lost stores if the buffer is in that page. An `mmap` holds the lock of its address space during the removal,
+so the check of the buffer can end after the reply, and fills of the page wait for it.
+
+The search runs beside the commit, and takes about 10 µs for each thread. Medians in µs, on a loaded machine:
+
+| Call | Before, two runs | Search at each single-page writeback (rejected), two runs | Search only for a removal, one run |
+|---|--:|--:|--:|
+| `msync` of one page | 614, 728 | 679, 803 | 843 |
+| The same with 300 threads | 616, 701 | 3,871, 4,361 | 794 |
+| A page moves to another mount and back | 5,538, 6,356 | 5,555, 6,817 | 7,844 |
+| The same with 300 threads | 5,441, 6,319 | 13,272, 14,055 | 15,022 |
+
+Unrelated calls were 15 to 20% slower in the last run too. No request shows that a WRITE belongs to an `mmap`, so the mount reads the call of the file's latest opener.
+
+| Open case | Why it stays |
+|---|---|
+| The reader is runnable, or waits in a page fault with earlier pages pinned | The fault can wait for the removal, and `/proc` does not show which pages are pinned |
+| Its process only inherited the mapping and the cached page, or its known threads have ended | Every thread of the host would have to be searched for each page that moves |
+| An ordinary writeback has saved the pinned page, so its removal sends no WRITE | On paper: delaying every writeback stops a long read in `balance_dirty_pages` |
+| The `mmap` comes from another thread | The rejected column |
+
+**Tests.** `mount/direct-read-ends-during-writeback`, `mount/direct-read-into-mapping-is-lost` and its variant `remapped` fail without their fixes.
+The last two now accept `SIGBUS` for a read that outlasts the removal. They also require the bytes of one that ends after 1 s, and no error for a stalled read into other memory.

@@ -14,9 +14,9 @@ let one that cannot reach a chunk's set block the file for `request_timeout`.
 **Cost.** One request and one field in wire version 4 and disk format 4. Each append epoch writes and removes an index record. An append of 64 MiB takes
 8 batches in sequence. Other appends, and writes beyond the first MiB, wait for the whole transfer, as behind the inode lock of a local file system.
 
-**Limits.** A truncation, an `fallocate` that extends the file, a write under a page lease or a new leader still cancels an append, which is then sent again.
-After 8 cancellations its batches no longer restart the timeout, so the variant `truncate` of the second test is expected to fail.
-Deferring those changes too was not tried: a recall can wait for a writeback, and `kConflict` of `SetAttributes` already means another owner.
+**Limits.** An `fallocate` that extends the file, a write or truncation under a page lease or a new leader still cancels an append, which is then sent again.
+After 8 cancellations its batches no longer restart the timeout.
+Other truncations are now deferred too, and the variant `truncate` of the second test passes. Their `kConflict` can also mean another owner, but the caller repeats the request in both cases.
 An append that was pending in formats 1 to 3 has no record, and ends with the file's next such change.
 
 **Open: page leases.** A model that tested the mount independently found `mount/long-append-fails-beside-cached-pages`. `sendfile` through an `O_RDWR` descriptor takes a writable page lease,

@@ -33,10 +33,13 @@ An append whose request may be full, and that was not gathered, keeps a turn at 
 | A short write ends the call instead | On paper: programs that ignore the count would lose data |
 | When an own `removexattr` arrives, which holds that lock (chosen) | It needs no permission and changes nothing |
 
-The next call can take the lock before the own thread. It then continues the turn, and fails with `EBUSY` if the file was truncated in between.
+The next call can take the lock before the own thread. If its thread and offset match, it then continues the turn, and fails with `EBUSY` if the size has changed in between.
+No result suits both a new call and a continuation after a truncation, so truncations now wait for the turn too. They proceed after 2.5 s, because the append can need a page of their mount.
+On paper, the kernel's size would tell the two apart, but only if the mount has not raised it, as it does for any `stat`.
 
 An asynchronous append queues all its requests, and then sleeps in `fuse_direct_IO`. If `wchan` shows that, the mount reads the queued requests, and so knows whether one follows.
 Before that rule, another mount's bytes were inside 60 of 60 AIO appends of 1,000 iovecs. A submitter that sleeps elsewhere, as in a page fault, takes a turn.
 
 **Open.** For another unidentified caller, any request of 256 bytes can be a part of a vectored call. A turn for each would end the batching of such callers' log appends,
-and give them that `EBUSY` beside `logrotate`. So only requests of over 1,020 KiB take one. Their overwrites take none, since a write has no condition that could detect a lost turn.
+and give them that `EBUSY` in a failover. The reverted commit "Take an append turn for every untraceable request of 256 bytes" tried it. In three alternating runs, the median append of 300 bytes
+took 1,114, 1,143 and 1,238 µs instead of 851, 754 and 815. From three mounts it took 6.2, 5.4 and 7.2 ms instead of 2.6, 2.8 and 3.5. So only requests of over 1,020 KiB take one. Their overwrites take none, since a write has no condition that could detect a lost turn.

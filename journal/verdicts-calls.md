@@ -6,12 +6,14 @@
 | A split write tears a chunk | `unaligned-buffer-tears-chunk` | Fixed. Open for two writes of which one is asynchronous or untraceable, and no bug if they are asynchronous with `O_DIRECT` | [split-calls.md](split-calls.md) |
 | An append lands inside a long one | `large-appends-interleave.hidden-caller`, `asynchronous-appends-interleave` | Fixed. Open for a vectored call that is untraceable, or synchronous and not decoded | The same |
 | A split or cached read mixes two versions | `unaligned-buffer-tears-chunk.read`, `untraceable-read-mixes-two-writes` | No bug | ext4, below. P1 to P6 promise nothing about a read that overlaps a write |
-| A ring in the program's memory repeats a range | `unmapped-ring-loses-position` | Open | [The rule that gave an error](bug-unmapped-ring-fails-aio.md) also failed correct programs |
-| `io_uring` does not advance the position | `io-uring-position-never-advances`, `io-uring-reads-quiet-file` | No fix is possible on a direct handle. Both tests get `EIO`. The silent cases are open | Below |
+| A ring in the program's memory, a reused entry or an untraceable caller repeats a range | `unmapped-ring-loses-position` | No fix is possible. No second model has read this argument | [Below](#an-entry-that-the-mount-cannot-read) |
+| `io_uring` does not advance the position | `io-uring-position-never-advances`, `io-uring-reads-quiet-file` | No fix is possible on a direct handle. Both tests get `EIO` | Below |
 | A plain call repeats the range of an `io_uring` call | `plain-call-repeats-io-uring-range` | A clear error | [The second review](#a-second-models-review) |
+| A read repeats the range of an `io_uring` write, or the reverse | `opposite-call-repeats-io-uring-range` | A clear error. Open after an extending write, on a kernel build that does not advance the position after one | This kernel does advance it, so an error would only refuse a correct `read` after `lseek` |
+| An untraceable caller's next append gives `EBUSY` | `untraceable-append-fails-beside-truncation`, `.split` | Fixed beside a truncation. The error remains beside an extension, a failover or a stall | [split-calls.md](split-calls.md) |
 | An untraceable `RWF_NOAPPEND` write appends | `untraceable-noappend-write-appends` | No fix is possible | Below |
-| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | Open for a synchronous, traceable reader, as in both tests. No fix is possible for the others | Below |
-| Read-ahead keeps a closed file's lock | `read-ahead-of-other-thread-keeps-lock`, `.hidden-caller` | Fixed. Open for a single page of a thread that stays busy or is untraceable | A thread with a synchronous READ sleeps only in `request_wait_answer`. If `wchan` names a function outside FUSE, the READ is read-ahead and can fail |
+| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | Fixed for both tests, or a clear error after 5 s. Four cases of a synchronous, traceable reader are open. No fix is possible for other readers | [bug-direct-read-into-mapping.md](bug-direct-read-into-mapping.md), and below |
+| Read-ahead keeps a closed file's lock | `read-ahead-of-other-thread-keeps-lock`, `.hidden-caller` | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | A thread with a synchronous READ sleeps only in `request_wait_answer`. If `wchan` names a function outside FUSE, or the thread has used 10 ms of CPU since, the READ is read-ahead and can fail |
 
 ## Reads beside a write on ext4
 
@@ -34,6 +36,23 @@ A cached handle would advance it, but the mode is fixed at `open`, and cached ha
 Failing every asynchronous repetition would also refuse explicit offsets, which three tests require.
 So a ring in the program's own memory, an untraceable caller and a reused entry stay silent.
 
+### An entry that the mount cannot read
+
+A program opens a file with the content `abc`, and reads one byte twice through a ring. It passes offset 0 in one history, which must give `aa`, and -1 in the other, which must give `ab`.
+The kernel copies an entry when it is submitted, so both programs overwrite it before the mount reads the request.
+
+| What the mount can see | Why it is equal |
+|---|---|
+| The requests | `io_kiocb_update_pos` replaces -1 by the position before FUSE runs. It sets `REQ_F_CUR_POS`, which only `io_uring/rw.c` reads. Under `strace` on Linux 7.3, the READs for 0 and -1 differed only in their sequence numbers |
+| The descriptor's position | It stays 0 in both |
+| The ring's `fdinfo` | It lists only unconsumed entries. In the same run it differed only in the inode number |
+| The program's memory | Both have overwritten the entry |
+
+No reply suits both histories, except an error for every asynchronous reread of offset 0. [That rule](bug-unmapped-ring-fails-aio.md) failed correct programs.
+An untraceable caller shows a subset of the same evidence. For a ring in the program's memory, `fdinfo` has no address: both programs can keep one page with each entry,
+and differ only in the page that they gave to `io_uring_setup`. A cached handle would advance the position, but `open` does not show that a ring will use the handle.
+The argument assumes that the mount does not trace the kernel or read its memory.
+
 ## `RWF_NOAPPEND`
 
 `fuse_write_flags` sends the file's flags and the two sync flags, but not `IOCB_APPEND`. With `O_APPEND` and a kernel size of N, `write` and `pwritev2` at N with `RWF_NOAPPEND`
@@ -46,8 +65,7 @@ does not help while the mount is stopped, as in the test.
 `invalidate_complete_folio2` ignores a page's references, and pinning a mapped page sends no request. After a store, the mount sees the same WRITE whether or not a device
 or another file system still has the page pinned. A second `mmap` of a direct handle removes the page without the mount.
 
-Searching `/proc` at each writeback could find the synchronous, traceable readers of the two tests. It costs about 16 µs for each thread of the host, for each page that moves,
-and still misses AIO, `io_uring` and RDMA. It was not built.
+A search of `/proc` finds the synchronous, traceable readers of the two tests, but not AIO, `io_uring` and RDMA.
 
 ## A second model's review
 
@@ -60,7 +78,7 @@ A model that had not written the verdicts tried to refute them.
 | No fix for the position | Looked for a reply or an `open` flag that advances it | It stands. But a plain call afterwards can be refused, at the price of refusing one after `lseek`. It now gives `EIO` |
 | The other silent `io_uring` cases | On paper: refuse each asynchronous repetition at the file position | Open. A server that reads a file from offset 0 for each request, or a database that rewrites page 0, would fail |
 | No fix for `RWF_NOAPPEND` | Read `fuse_write_flags`, and looked for one content that suits both histories | It stands. After the other append has returned offset 0, an append must give `bba`, and the write `ab` |
-| No fix for a direct read into a mapping | Followed both tests' removals. Each waits for the WRITE of the modified page, also the one that `mmap` starts | Refuted for these tests. The mount could delay that reply while `/proc` shows a read into the page, and `direct-read-ends-during-writeback` shows that the bytes are then saved. Scanning only the file's openers would be cheap, but misses their children. It is not built: the read can itself wait for that page, and a timeout would lose the bytes again. No request or `/proc` entry names the pages that AIO or RDMA has pinned |
+| No fix for a direct read into a mapping | Followed both tests' removals. Each waits for the WRITE of the modified page, also the one that `mmap` starts | Refuted for these tests. The mount could delay that reply while `/proc` shows a read into the page, and `direct-read-ends-during-writeback` shows that the bytes are then saved. Scanning only the file's openers would be cheap, but misses their children. It was built later, with an error at its timeout. No request or `/proc` entry names the pages that AIO or RDMA has pinned |
 | The old size is used during a change | Read the statement of mmap(2) on resized files | No bug for a load: the effect on added or removed pages is unspecified, and P3 covers only calls that have returned. Open for `sendfile` |
 | An untraceable vectored append | On paper: a turn for each request of 256 bytes | Open. A new call and a continuation send equal requests, so ordinary log appends would get `EBUSY` beside a truncation |
 

@@ -38,9 +38,9 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 
 | Row | Verdict | Evidence |
 |---|---|---|
-| A direct read into a mapping | Open for a synchronous, traceable reader. No fix for others | [calls](verdicts-calls.md) |
+| A direct read into a mapping | Fixed for a synchronous, traceable reader that sleeps in its I/O, with four open cases. No fix for others | [calls](verdicts-calls.md) |
 | `sync` and `syncfs` | Fixed with SYNCFS. With the barrier, no fix for `sync`, and open for `syncfs` | [syncfs](verdicts-syncfs.md) |
-| `io_uring` uses the file position | No fix for the position. Fixed for a later plain call. Other silent cases are open | [calls](verdicts-calls.md) |
+| `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry, which awaits a second reading | [calls](verdicts-calls.md) |
 | A stall loses stores before Linux 6.16 | Fixed. Open if the mount cannot reach the file or see the caller | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
 | A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
@@ -58,7 +58,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | An unmapped group in `access` | Fixed | [names](verdicts-names.md) |
 | An unmapped group in `.` and `..` | Fixed | [names](verdicts-names.md) |
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
-| Read-ahead keeps a closed file's lock | Fixed. Open for a single page | [calls](verdicts-calls.md) |
+| Read-ahead keeps a closed file's lock | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
 | *New:* `inotify` reports an internal `open` | Open | [kernel-size.md](kernel-size.md#cost) |
 | *New:* permissions of an untraceable caller | No bug for `access`. Fixed in part for `chown` and `fchmod`. Otherwise open | [names](verdicts-names.md) |
