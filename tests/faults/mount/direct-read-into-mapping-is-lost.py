@@ -25,7 +25,7 @@ def load_buffer(buffer):
 
 
 def read_during_removal(mounts, name, resume_delay=None, is_private=False):
-    """Returns the mapping's content. With is_private, the read's buffer is other memory, and a store changes the page."""
+    """Returns the mapping's content. With is_private, the read fills other memory, and a store changes the page."""
     holder, other, source = mounts
     write_file(other.path + name, b"old")
     descriptor = os.open(source.path + "/source", os.O_RDONLY | os.O_DIRECT)
