@@ -94,7 +94,9 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
 }
 
 // The fence of a client that may have stored to a file fails the page faults of the mounts that shared it.
-// A mount that has restarted since then shared nothing.
+// A mount that has restarted since then shared nothing. The first request for a page of that client causes
+// the fence, however late. So after the expiry of its lease, one successful load excludes SIGBUS for that
+// word.
 bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const CallList& calls) {
   // The last renewal can precede the fault by 1 s, and a leader counts whole seconds.
   constexpr Duration kMinFenceDelay = kMinExpiryDuration - 2s;
@@ -106,10 +108,15 @@ bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const Ca
     return other.object == kClientKilled && other.client == call.client && !precedes(other, fault) &&
            precedes(other, call);
   };
+  const auto is_load_after_expiry = [&](const Call& other) {
+    return other.client == call.client && other.object == call.object && other.operation == "load" &&
+           other.error_number == 0 && other.start_time - fault.end_time >= kMinExpiryDuration &&
+           precedes(other, call);
+  };
   return (fault.object == kClientKilled || can_expire_grants(fault)) &&
          call.result.ends_with(make_system_error(EIO, "SIGBUS").message) &&
          call.end_time - fault.start_time >= kMinFenceDelay &&
-         call.start_time - fault.end_time < kMaxMappingAge &&
+         find_call(calls, is_load_after_expiry) == nullptr &&
          find_call(calls, is_writable_open_by_holder) != nullptr &&
          find_call(calls, is_restart_of_caller) == nullptr;
 }

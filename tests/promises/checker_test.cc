@@ -137,6 +137,27 @@ TEST(MappingCheckTest, AllowsSigbusOnASurvivingMountOnlyAfterTheFenceOfAWriterOf
   }
 }
 
+TEST(MappingCheckTest, AllowsSigbusOnASurvivingMountUntilALoadOfThatWordSucceeds) {
+  const Call fault = make_fault(10, 20, kClientKilled);
+  Call open = make_call(CallKind::kStep, 5, 6);
+  open.operation = "open-read-write";
+  Call successful_load = make_call(CallKind::kStep, 13'000, 13'001);
+  successful_load.client = "survivor";
+  successful_load.operation = "load";
+  for (const int start_ms : {14'000, 216'000}) {
+    Call load = make_call(CallKind::kObservation, start_ms, start_ms + 1, 0, EIO);
+    load.client = "survivor";
+    load.result = make_system_error(EIO, "SIGBUS").message;
+    EXPECT_THAT(find_violated_rules({open, fault, load}), IsEmpty());
+    EXPECT_THAT(find_violated_rules({open, fault, successful_load, load}), ElementsAre("application-error"));
+    for (const auto field : {&Call::client, &Call::operation, &Call::object}) {
+      Call other_call = successful_load;
+      other_call.*field = "other";
+      EXPECT_THAT(find_violated_rules({open, fault, other_call, load}), IsEmpty());
+    }
+  }
+}
+
 TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
   const Call fault = make_fault(10, 12'020, kClientIsolated);
   Call sync = make_call(CallKind::kSync, 12'030, 12'031, 1, EIO);

@@ -17,7 +17,9 @@ Result<RequestCounts> get_request_counts(TestCluster& cluster) {
   SHOAL_ASSIGN(const std::string output, cluster.run_admin_command({"counters", "--json"}));
   const nlohmann::json counters = nlohmann::json::parse(output);
   auto counts = counters.at("request_counts").get<RequestCounts>();
-  counts.erase("trim_chunks");  // Servers send these to free the workloads' deleted files.
+  // Only servers send these, to find and free the chunks of deleted files.
+  for (const char* operation : {"get_stripes", "confirm_missing_inode", "trim_chunks"})
+    counts.erase(operation);
   for (const nlohmann::json& server : counters.at("servers")) {
     counts["refusals"] -= server.at("stale_layout_count").get<std::int64_t>();
   }

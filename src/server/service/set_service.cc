@@ -126,6 +126,7 @@ class ReplicaSetService final : public SetService {
       const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
       statistics.request_counts[field->name()] = count;
     }
+    if (stripe_read_count_ != 0) statistics.request_counts["get_stripes"] = stripe_read_count_;
     for (const auto& [field_number, durations] : request_latencies_) {
       const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
       statistics.request_latencies[field->name()] = durations;
@@ -222,7 +223,10 @@ class ReplicaSetService final : public SetService {
 
     request->clear_volume_id();
     const int operation = request->operation_case();
-    ++request_counts_[operation];
+    // ChunkCollector reads stripes with get_permissions. A proxy's request always asks for a lease.
+    const bool reads_stripes =
+        peer.role == Role::kServer && request->has_get_permissions() && !request->has_lease_request();
+    ++(reads_stripes ? stripe_read_count_ : request_counts_[operation]);
     if (request->has_read_blobs())
       co_return blob_read_tasks_.spawn(serve_blobs(peer, std::move(context), *request));
     if (request->has_transfer_file_uses()) {
@@ -341,6 +345,7 @@ class ReplicaSetService final : public SetService {
   SetStateMachine machine_;
   std::optional<ArenaMessage<pb::SetCommand>> prepared_command_;
   absl::btree_map<int, std::uint64_t> request_counts_;
+  std::uint64_t stripe_read_count_ = 0;
   std::map<int, DurationHistogram> request_latencies_;
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
