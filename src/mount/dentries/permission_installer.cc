@@ -18,6 +18,8 @@ constexpr Duration kMinWriteDelay = 50ms;
 constexpr Duration kRefreshRetryInterval = 2s;
 // For the requests that were created before a notification to arrive.
 constexpr Duration kRequestArrivalTimeout = 2s;
+// A waiting caller can hold the lock. Without the proof, the next SETATTR of a former owner can fail.
+constexpr Duration kLockProofTimeout = 1s;
 constexpr int kMaxDiscardCount = 10000;
 
 bool is_reported_as(PermissionBits sent, PermissionBits reported) {
@@ -34,6 +36,13 @@ bool may_restore_old_permissions(const NodeState& node) {
 void add_former_permissions(NodeState& node, const PermissionBits& permissions) {
   if (permissions != node.sent_permissions && std::ranges::count(node.former_permissions, permissions) == 0)
     node.former_permissions.push_back(permissions);
+}
+
+bool may_be_checked_as_former_owner(const NodeState& node, std::uint32_t uid, bool holds_lock) {
+  const bool follows_installation =
+      holds_lock && node.former_owner_reply && node.former_owner_reply->is_applied;
+  return !follows_installation && uid != node.sent_permissions.uid &&
+         std::ranges::count(node.former_uids, uid) != 0;
 }
 
 // Blocks. Causes a GETATTR, and then reads the kernel's inode into `status`. Returns an errno or 0.
@@ -75,6 +84,7 @@ bool PermissionInstaller::record_permissions(NodeId node_id, const Attributes& a
     node->former_owner_reply.reset();
     if (std::ranges::count(node->former_uids, previous.uid) == 0) node->former_uids.push_back(previous.uid);
   }
+  if (needs_lock_proof(*node)) node->has_installed_permissions = false;
   nodes_.update_attributes(node_id, attributes);
   return node->has_installed_permissions;
 }
@@ -105,14 +115,28 @@ std::optional<std::uint32_t> PermissionInstaller::find_checked_uid(NodeId node_i
   const NodeState* node = nodes_.find_state(node_id);
   if (node == nullptr) return std::nullopt;
   const PermissionBits& sent = node->sent_permissions;
-  const bool follows_installation =
-      holds_lock && node->former_owner_reply && node->former_owner_reply->is_applied;
-  const bool is_former_owner = !follows_installation && thread.uid != sent.uid &&
-                               std::ranges::count(node->former_uids, thread.uid) != 0;
-  if ((is_former_owner || !node->has_installed_permissions) &&
+  if ((may_be_checked_as_former_owner(*node, thread.uid, holds_lock) || !node->has_installed_permissions) &&
       !has_capabilities_over(thread.thread_id, sent.uid, sent.gid))
     return std::nullopt;
   return sent.uid;
+}
+
+bool PermissionInstaller::may_be_checked_as_owner(NodeId node_id, std::uint32_t uid) {
+  const NodeState* node = nodes_.find_state(node_id);
+  return node != nullptr && (node->sent_permissions.uid == uid ||
+                             may_be_checked_as_former_owner(*node, uid, /*holds_lock=*/true));
+}
+
+Task<> PermissionInstaller::install_under_lock(NodeId node_id) {
+  const bool is_installed = co_await wait_for_installation(node_id, kTimeout);
+  const NodeState* node = nodes_.find_state(node_id);
+  if (is_installed && node != nullptr && node->former_owner_reply)
+    node->former_owner_reply->is_applied = true;
+}
+
+// /proc shows the capabilities of the callers with an id.
+bool PermissionInstaller::needs_lock_proof(const NodeState& node) const {
+  return !node.former_uids.empty() && !node.former_owner_reply && replies_.has_anonymous_callers();
 }
 
 bool PermissionInstaller::needs_installation(NodeId node_id) {
@@ -228,14 +252,6 @@ Task<> PermissionInstaller::invalidate_directory(NodeId node_id) {
   invalidations_[node_id].next_refresh_time = loop_.now() + kRefreshRetryInterval;
 }
 
-void PermissionInstaller::record_installation(NodeId node_id, NodeState& node) {
-  node.former_permissions.clear();
-  // /proc shows the capabilities of the other callers.
-  if (node.former_uids.empty() || node.former_owner_reply || !replies_.has_anonymous_callers()) return;
-  node.former_owner_reply = replies_.add_reply(/*thread_id=*/0, node_id);
-  replies_.schedule_poll(node.former_owner_reply);
-}
-
 Task<> PermissionInstaller::install_permissions(NodeId node_id) {
   const std::shared_ptr<Installation> installation = installations_.at(node_id);
   int discard_count = 0;
@@ -253,8 +269,14 @@ Task<> PermissionInstaller::install_permissions(NodeId node_id) {
     }
     if (NodeState* node = nodes_.find_state(node_id)) {
       if (may_restore_old_permissions(*node)) continue;
-      node->has_installed_permissions = node->sent_permissions == installation->refreshed_permissions;
-      if (node->has_installed_permissions) record_installation(node_id, *node);
+      const bool is_current = node->sent_permissions == installation->refreshed_permissions;
+      if (is_current && needs_lock_proof(*node)) {
+        node->former_owner_reply = replies_.add_reply(/*thread_id=*/0, node_id);
+        co_await replies_.wait_for_proof(node->former_owner_reply, kLockProofTimeout);
+        continue;
+      }
+      node->has_installed_permissions = is_current;
+      if (is_current) node->former_permissions.clear();
     }
     discard_count = 0;
     installation->released_count = waiter_count;

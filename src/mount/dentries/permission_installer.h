@@ -53,6 +53,10 @@ class PermissionInstaller {
   // before the installation. `holds_lock` is true if the kernel checks the request under the inode's lock.
   std::optional<std::uint32_t> find_checked_uid(NodeId node_id, CallingThread thread,
                                                 bool holds_lock = false);
+  // For a SETATTR. False only if the kernel has checked it against an owner other than `uid`.
+  bool may_be_checked_as_owner(NodeId node_id, std::uint32_t uid);
+  // For a SETATTR that fails with ESTALE. The kernel then checks the next one against the current owner.
+  Task<> install_under_lock(NodeId node_id);
 
   // Starts an installation if one is needed. Returns false if it has not succeeded within `timeout`, which
   // happens if the waiting caller holds a lock that the own thread needs.
@@ -91,7 +95,9 @@ class PermissionInstaller {
   // Returns 0 if the kernel has applied a new reply, EAGAIN if it has discarded it, and else an errno.
   Task<int> refresh_permissions(NodeId node_id);
   Task<> install_permissions(NodeId node_id);
-  void record_installation(NodeId node_id, NodeState& node);
+  // True if the end of a former owner's check can be proven only by an acquisition of the lock, which has not
+  // begun.
+  [[nodiscard]] bool needs_lock_proof(const NodeState& node) const;
   Task<> invalidate_directory(NodeId node_id);
   // Returns false if the reply to a SETATTR or LINK could still overwrite the installed permissions.
   Task<bool> wait_for_unconditional_reply(NodeId node_id);

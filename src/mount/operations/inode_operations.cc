@@ -110,10 +110,13 @@ posix::ChangedInode FileSystem::make_changed_inode(const Request& request, NodeI
                                                    bool is_open_for_writing) {
   const std::optional<std::uint32_t> checked_uid =
       permissions_.find_checked_uid(node_id, request.get_thread(), /*holds_lock=*/true);
+  const bool may_be_checked_as_root =
+      checked_uid == 0U ||
+      (request.get_thread_id() == 0 && permissions_.may_be_checked_as_owner(node_id, /*uid=*/0));
   return {.inode_id = nodes_.get_inode_id(node_id),
           .is_open_for_writing = is_open_for_writing,
           .kernel_checked_uid = checked_uid,
-          .requires_ownership = checked_uid == 0U && request.get_caller().uid == 0 &&
+          .requires_ownership = may_be_checked_as_root && request.get_caller().uid == 0 &&
                                 !is_visible_in_proc(request.get_thread_id())};
 }
 
@@ -124,8 +127,7 @@ Task<Result<Attributes>> FileSystem::change_attributes(const Caller& caller, pos
       co_await posix::change_attributes(client_, caller, inode, std::move(changes));
   // The kernel then checks the capabilities when it or the application repeats the call.
   if (inode.requires_ownership && changed.code() == ErrorCode::kStaleHandle)
-    co_await permissions_.wait_for_installation(nodes_.find_node(inode.inode_id),
-                                                PermissionInstaller::kTimeout);
+    co_await permissions_.install_under_lock(nodes_.find_node(inode.inode_id));
   SHOAL_CO_ASSIGN(const Attributes attributes, map_missing_inode(changed));
   files_.update_permissions(attributes);
   co_return attributes;
