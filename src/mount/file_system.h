@@ -75,7 +75,7 @@ class FileSystem {
   Task<Status> create_link(Request& request, NodeId node_id, NodeLocation location);
   Task<Status> remove_file(Request& request, NodeLocation location);
   Task<Status> remove_directory(Request& request, NodeLocation location);
-  Task<Status> fail_rename(pid_t thread_id, NodeId source_parent, Error error,
+  Task<Status> fail_rename(pid_t thread_id, NodeId source_parent, NodeId destination_parent, Error error,
                            std::array<NodeId, 2> node_ids);
   Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
 

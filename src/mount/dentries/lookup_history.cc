@@ -82,6 +82,13 @@ bool LookupHistory::has_left_removed_directory(CallingThread thread, NodeId node
   return state != nullptr && state->previous_unverified_parent == node_id;
 }
 
+bool LookupHistory::take_removed_destination(pid_t thread_id, NodeId directory) {
+  const NodeId* removed_id = removed_destinations_.find(thread_id);
+  if (removed_id == nullptr || *removed_id != directory) return false;
+  removed_destinations_.erase(thread_id);
+  return true;
+}
+
 bool LookupHistory::is_renaming(CallingThread thread) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && state->remaining_check_count != 0 && state->has_two_lookups;

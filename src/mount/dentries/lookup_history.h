@@ -70,6 +70,13 @@ class LookupHistory {
   // True if the thread's previous request was such a GETATTR below `node_id`, as it is when it follows "..".
   bool has_left_removed_directory(CallingThread thread, NodeId node_id);
 
+  // For a RENAME into `directory`, which another client has removed.
+  void record_removed_destination(pid_t thread_id, NodeId directory) {
+    removed_destinations_[thread_id] = directory;
+  }
+  // Removes that record. Returns false if the thread has none for `directory`.
+  bool take_removed_destination(pid_t thread_id, NodeId directory);
+
  private:
   enum class SkippedMove : std::uint8_t { kNoLookup, kLookupAnswered, kLookupRefused };
 
@@ -96,6 +103,7 @@ class LookupHistory {
   GenerationCache<std::size_t, FoundNode> found_nodes_{kCapacity};
   GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
   absl::flat_hash_map<pid_t, SkippedMove> skipped_moves_;
+  GenerationCache<pid_t, NodeId> removed_destinations_{kCapacity};
 };
 
 }  // namespace shoal

@@ -99,6 +99,12 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   if (lookup_history_.must_restart_call(request.get_thread(), /*is_rename=*/false))
     co_return ErrorCode::kStaleHandle;
   SHOAL_CO_TRY(co_await check_walk_to_parent(request, node_id));
+  if (lookup_history_.take_removed_destination(request.get_thread_id(), node_id)) {
+    // See fail_rename.
+    const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, request.get_thread_id(),
+                                                                     RestartDetector::kSystemCallTimeout);
+    if (call && is_rename(*call)) co_return ErrorCode::kNotFound;
+  }
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
   const auto fetch_current = [&]() -> Task<Result<Attributes>> {

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstdio>
 
 #include "mount/file_system.h"
@@ -67,10 +68,20 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
   co_return {};
 }
 
-// After ENOENT the kernel drops both dentries from the tree, although their directories may still exist.
-Task<Status> FileSystem::fail_rename(pid_t thread_id, NodeId source_parent, Error error,
-                                     std::array<NodeId, 2> node_ids) {
+// After ENOENT the kernel drops both dentries from the tree, although their inodes may still have those
+// names. After ESTALE it keeps them and repeats the call, whose path walk then gives the ENOENT.
+Task<Status> FileSystem::fail_rename(pid_t thread_id, NodeId source_parent, NodeId destination_parent,
+                                     Error error, std::array<NodeId, 2> node_ids) {
   if (error.code != ErrorCode::kNotFound) co_return error;
+  const Result<Attributes> destination = co_await get_permissions(destination_parent);
+  if (destination.code() == ErrorCode::kNotFound) {
+    lookup_history_.record_removed_destination(thread_id, destination_parent);
+    co_return ErrorCode::kStaleHandle;
+  }
+  const bool is_replaced_file_open = std::ranges::any_of(
+      files_.list_handle_ids(),
+      [&](std::uint64_t handle_id) { return files_.get_handle(handle_id)->node_id == node_ids[1]; });
+  if (is_replaced_file_open) co_return ErrorCode::kStaleHandle;
   for (const NodeId node_id : node_ids) {
     if (!nodes_.find_attributes(node_id)) continue;
     const NodeLocation location = nodes_.get_location(node_id);
@@ -95,7 +106,9 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
   const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
   const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);
-  if (!new_name) co_return co_await fail_rename(thread.thread_id, source.parent, new_name.error(), node_ids);
+  if (!new_name)
+    co_return co_await fail_rename(thread.thread_id, source.parent, destination.parent, new_name.error(),
+                                   node_ids);
   const RenameMode mode = flags == 0 ? RenameMode::kReplace : RenameMode::kNoReplace;
   if (source.parent != destination.parent && nodes_.find_attributes(moved_id)) {
     const bool may_proceed =
@@ -107,7 +120,9 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
       posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
   mover_.get_arbiter().finish_rename(thread.thread_id);
   mover_.pause_after_rename(thread.thread_id);
-  if (!status) co_return co_await fail_rename(thread.thread_id, source.parent, status.error(), node_ids);
+  if (!status)
+    co_return co_await fail_rename(thread.thread_id, source.parent, destination.parent, status.error(),
+                                   node_ids);
   nodes_.retire_directory(replaced_id);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};
