@@ -35,7 +35,6 @@ DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& ke
       nodes_(nodes),
       scanner_(loop, kernel, nodes),
       replies_(replies),
-      plan_finished_(loop),
       arbiter_(
           loop,
           [this](InodeId directory_id, Location destination) {
@@ -235,9 +234,11 @@ Task<Result<NodeId>> DirectoryMover::add_directory(const NodeLocation& location,
   record_departure(node_id, location);
   pending_moves_.record_reply(node_id, location, thread_id);
   // The kernel can apply this reply after that of the own thread.
-  has_conflicting_lookup_ |= std::ranges::any_of(running_plan_, [&](const Plan::value_type& step) {
-    return step.second == node_id && step.first.parent != location.parent;
-  });
+  for (RunningPlan& plan : plans_.get_plans()) {
+    plan.has_conflicting_lookup |= std::ranges::any_of(plan.active_steps, [&](const auto& step) {
+      return step.second == node_id && step.first.parent != location.parent;
+    });
+  }
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   pause_until_moved(thread_id, node_id);
   if (call) restarts_.record_moving_reply(thread_id, *call, node_id, location.parent);
@@ -245,13 +246,15 @@ Task<Result<NodeId>> DirectoryMover::add_directory(const NodeLocation& location,
   co_return node_id;
 }
 
-NodeId DirectoryMover::find_revalidated_node(const NodeLocation& location) {
+NodeId DirectoryMover::find_revalidated_node(const NodeLocation& location, pid_t thread_id) {
   if (const std::optional<NodeId> node_id = nodes_.find_directory(location)) return *node_id;
   const NodeId* node_id = former_occupants_.find(location);
   const MonotonicTime* move_time = node_id == nullptr ? nullptr : move_times_.find(*node_id);
   if (move_time == nullptr) return 0;
   const bool is_moving = moves_.contains(*node_id) && nodes_.get_location(*node_id).parent == 0;
-  return is_moving || loop_.now() - *move_time < kRevalidationDelay ? *node_id : 0;
+  // The thread has found its dentry after its previous reply, and can have stalled for any time since.
+  const MonotonicTime reply_time = replies_.find_last_reply_time(thread_id).value_or(loop_.now());
+  return is_moving || reply_time - *move_time < kRevalidationDelay ? *node_id : 0;
 }
 
 Task<bool> DirectoryMover::may_invalidate_entry(NodeId node_id) {
@@ -298,13 +301,18 @@ void DirectoryMover::request_move(NodeId node_id, Duration delay) {
 
 NodeId DirectoryMover::answer_own_lookup(const NodeLocation& location) {
   invalidated_locations_.erase(location);
-  const auto step = std::ranges::find(running_plan_, location, &Plan::value_type::first);
-  const bool is_planned = step != running_plan_.end();
-  is_plan_superseded_ |= is_planned && is_superseded(step->second, location, plan_fetch_time_);
-  if (!is_planned || is_plan_superseded_) return nodes_.find_directory(location).value_or(0);
-  has_reached_plan_end_ |= std::next(step) == running_plan_.end();
-  record_departure(step->second, location);
-  return step->second;
+  NodeId planned_id = 0;
+  for (RunningPlan& plan : plans_.get_plans()) {
+    const auto step = std::ranges::find(plan.active_steps, location, &MovePlan::value_type::first);
+    if (step == plan.active_steps.end()) continue;
+    plan.is_superseded |= is_superseded(step->second, location, plan.fetch_time);
+    if (plan.is_superseded) continue;
+    plan.has_reached_end |= std::next(step) == plan.active_steps.end();
+    planned_id = step->second;
+  }
+  if (planned_id == 0) return nodes_.find_directory(location).value_or(0);
+  record_departure(planned_id, location);
+  return planned_id;
 }
 
 bool DirectoryMover::has_parent(NodeId node_id, InodeId parent_id) {
@@ -351,10 +359,14 @@ void DirectoryMover::record_departure(NodeId node_id, const NodeLocation& destin
   nodes_.clear_location(node_id);
 }
 
+bool DirectoryMover::has_contended_move() const {
+  return std::ranges::any_of(moves_, [](const auto& item) { return item.second->is_contended; });
+}
+
 Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id) {
-  if (!is_plan_contended_ || !nodes_.find_attributes(node_id)) co_return;
+  if (!has_contended_move() || !nodes_.find_attributes(node_id)) co_return;
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kRevalidationDelay);
-  if (!call || !is_plan_contended_) co_return;
+  if (!call || !has_contended_move()) co_return;
   if (is_rename(*call) || (former_parents_.contains(node_id) && call->only_checks_permissions()))
     co_await wait_for_running_moves();
 }
@@ -373,7 +385,7 @@ Task<> DirectoryMover::wait_for_running_moves() {
 }
 
 void DirectoryMover::pause_after_rename(pid_t thread_id) {
-  if (is_plan_contended_) paused_threads_[thread_id] = 0;
+  if (has_contended_move()) paused_threads_[thread_id] = 0;
 }
 
 void DirectoryMover::pause_until_moved(pid_t thread_id, NodeId node_id) {
@@ -425,7 +437,7 @@ Task<> DirectoryMover::wait_if_paused(pid_t thread_id, NodeId node_id) {
     // The move may need the caller's lock, and a repetition needs no move unless mounts are below.
     const bool is_required = !restart || may_have_mounts(scanner_.get_last_uses(), pause.mapped());
     co_await wait_for_move(moves_.at(pause.mapped()), is_required ? kMoveTimeout : kMaxPause);
-  } else if (is_plan_contended_) {
+  } else if (has_contended_move()) {
     co_await wait_for_running_moves();
   }
 }
@@ -489,7 +501,6 @@ Task<> DirectoryMover::run_move(NodeId node_id, Duration delay) {
   if (moves_.empty()) {
     paused_threads_.clear();
     former_parents_.clear();
-    is_plan_contended_ = false;
   }
   move->advanced.notify_all();
 }
@@ -497,6 +508,18 @@ Task<> DirectoryMover::run_move(NodeId node_id, Duration delay) {
 std::string DirectoryMover::get_name_hint(InodeId directory_id) {
   const std::string* hint = name_hints_.find(directory_id);
   return hint != nullptr ? *hint : nodes_.get_location(nodes_.find_node(directory_id)).name;
+}
+
+MovePlan DirectoryMover::plan_single_move(NodeId node_id, const std::vector<posix::PathStep>& steps) {
+  MovePlan plan;
+  for (const posix::PathStep& step : steps) {
+    const NodeLocation location{plan.empty() ? kRootNodeId : plan.back().second, step.name};
+    const bool is_last = &step == &steps.back();
+    const NodeId occupant = nodes_.find_directory(location).value_or(is_last ? node_id : 0);
+    if (is_last ? occupant != node_id : nodes_.get_inode_id(occupant) != step.directory.inode_id) return {};
+    plan.emplace_back(location, occupant);
+  }
+  return plan;
 }
 
 // Ancestors move first, so no step makes a dentry its own descendant.
@@ -507,21 +530,32 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
   SHOAL_CO_ASSIGN(const std::vector<posix::PathStep> steps,
                   co_await posix::find_directory_path(client_, nodes_.get_inode_id(node_id), get_hint));
   Move& move = *moves_.at(node_id);
-  if (!std::exchange(move.has_called_kernel, true)) move.advanced.notify_all();
-  while (is_applying_plan_) co_await plan_finished_.wait();
+  const bool is_first_plan = !std::exchange(move.has_called_kernel, true);
+  if (is_first_plan) move.advanced.notify_all();
+  RunningPlan* running = nullptr;
+  while ((running = plans_.try_start_plan(plan_single_move(node_id, steps), fetch_time)) == nullptr)
+    co_await plans_.wait_for_all_plans();
+  MovePlan plan;
+  const absl::Cleanup finish_plan = [&] {
+    for (const auto& [location, planned_id] : plan) nodes_.forget_node(planned_id, 1);
+    plans_.finish_plan(*running);
+  };
   // The plan must know where the directory's lasting node is, or it could invalidate that dentry.
   if (const NodeState* node = nodes_.find_state(node_id);
       node != nullptr && node->is_temporary && moves_.contains(nodes_.find_node(node->inode_id)))
     co_return ErrorCode::kStaleHandle;
-  is_applying_plan_ = true;
-  Plan plan;
-  const absl::Cleanup finish_plan = [&] {
-    for (const auto& [location, planned_id] : plan) nodes_.forget_node(planned_id, 1);
-    is_applying_plan_ = false;
-    plan_finished_.notify_all();
+  const auto is_in_tree = [this](const auto& step) {
+    return nodes_.find_directory(step.first) == step.second;
   };
   for (const posix::PathStep& step : steps) {
     const NodeLocation location{plan.empty() ? kRootNodeId : plan.back().second, step.name};
+    // The last step can be blocked for long, and need not run alone once the ancestors are in the tree.
+    if (&step == &steps.back() && is_first_plan && !std::ranges::all_of(plan, is_in_tree)) {
+      const Status status = co_await apply_plan(plan, *running, move);
+      if (status) co_return Error{ErrorCode::kStaleHandle, "only the ancestors have moved"};
+      // unhash_misplaced_entries also needs the last step.
+      if (status.code() != ErrorCode::kAccessDenied) co_return status;
+    }
     const NodeId occupant = nodes_.find_directory(location).value_or(0);
     const bool is_same_directory = nodes_.get_inode_id(occupant) == step.directory.inode_id;
     NodeId planned_id = is_same_directory ? occupant : nodes_.find_node(step.directory.inode_id);
@@ -537,35 +571,47 @@ Task<Status> DirectoryMover::try_move(NodeId node_id) {
     if (is_same_directory) {
       plan.back().first.name = make_private_name(planned_id);
     } else {
-      SHOAL_CO_TRY(co_await vacate_location(occupant, plan, fetch_time));
+      SHOAL_CO_TRY(co_await vacate_location(occupant, plan, *running, move));
     }
   }
-  co_return co_await apply_plan(plan, fetch_time);
+  co_return co_await apply_plan(plan, *running, move);
 }
 
-Task<Status> DirectoryMover::vacate_location(NodeId node_id, Plan plan, MonotonicTime fetch_time) {
+Task<Status> DirectoryMover::vacate_location(NodeId node_id, MovePlan plan, RunningPlan& running,
+                                             Move& move) {
   plan.back() = {{plan.back().first.parent, make_private_name(node_id)}, node_id};
-  SHOAL_CO_TRY(co_await apply_plan(std::move(plan), fetch_time));
+  SHOAL_CO_TRY(co_await apply_plan(std::move(plan), running, move));
   tasks_.spawn(move_directory(node_id, kMoveTimeout));
   co_return {};
 }
 
-Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
-  running_plan_ = plan;
-  plan_fetch_time_ = fetch_time;
-  is_plan_superseded_ = false;
-  has_conflicting_lookup_ = false;
+Task<> DirectoryMover::unhash_misplaced_entries(MovePlan plan, MonotonicTime fetch_time) {
+  for (const auto& [location, node_id] : plan) {
+    const NodeLocation old_location = nodes_.get_location(node_id);
+    if (old_location == location || nodes_.find_directory(old_location) != node_id) continue;
+    const DirectoryUses uses = co_await scanner_.scan_descriptors();
+    if (may_have_mounts(uses, node_id) || nodes_.find_directory(old_location) != node_id ||
+        nodes_.find_state(node_id)->name_confirmation_time >= fetch_time)
+      continue;
+    nodes_.drop_entry(old_location);
+    co_await kernel_.unhash_entry(old_location.parent, old_location.name);
+  }
+}
+
+Task<Status> DirectoryMover::apply_plan(MovePlan plan, RunningPlan& running, Move& move) {
+  const MonotonicTime fetch_time = running.fetch_time;
+  running.active_steps = plan;
   for (const auto& [location, node_id] : plan) {
     co_await pending_moves_.yield_to_threads(node_id);
     const bool are_applied =
         co_await pending_moves_.wait_for_moves(node_id, kContentionTimeout, location.parent);
     if (are_applied) continue;
-    running_plan_.clear();
+    running.active_steps.clear();
     co_return Error{ErrorCode::kStaleHandle, "an earlier reply could undo the move"};
   }
   std::vector<std::string> names;
   for (const auto& [location, node_id] : plan) names.push_back(location.name);
-  has_reached_plan_end_ = false;
+  running.has_reached_end = false;
   const std::function<int()> look_up_path = [mount_point = kernel_.get_mount_point(), names] {
     return open_names(mount_point, names) || errno == EXDEV ? 0 : errno;
   };
@@ -573,20 +619,23 @@ Task<Status> DirectoryMover::apply_plan(Plan plan, MonotonicTime fetch_time) {
   Backoff backoff(loop_, 200us, 5ms);
   for (const MonotonicTime deadline = loop_.now() + kContentionTimeout;
        error_number == ESTALE && loop_.now() < deadline;) {
-    is_plan_contended_ = true;
+    move.is_contended = true;
     co_await backoff.wait();
     error_number = co_await kernel_.call(look_up_path);
   }
-  is_plan_contended_ = error_number == ESTALE;
-  running_plan_.clear();
-  if (is_plan_superseded_ || has_conflicting_lookup_)
+  move.is_contended = error_number == ESTALE;
+  running.active_steps.clear();
+  if (running.is_superseded || running.has_conflicting_lookup)
     co_return Error{ErrorCode::kStaleHandle, "the directory has moved again"};
   if (error_number != 0) {
     const Error error = make_system_error(error_number, "looking up the new path");
-    if (error_number == EACCES) co_return error;
+    if (error_number == EACCES) {
+      co_await unhash_misplaced_entries(plan, fetch_time);
+      co_return error;
+    }
     co_return Error{error_number == ESTALE ? ErrorCode::kStaleHandle : ErrorCode::kIo, error.message};
   }
-  if (!has_reached_plan_end_) co_return Error{ErrorCode::kIo, "another mount covers the new path"};
+  if (!running.has_reached_end) co_return Error{ErrorCode::kIo, "another mount covers the new path"};
   for (const auto& [location, node_id] : plan) {
     // A rename on this mount can have followed the lookup.
     if (is_superseded(node_id, location, fetch_time)) continue;

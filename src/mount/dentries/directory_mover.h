@@ -24,6 +24,7 @@
 #include "mount/dentries/directory_uses.h"
 #include "mount/dentries/pending_moves.h"
 #include "mount/dentries/rename_arbiter.h"
+#include "mount/dentries/running_plans.h"
 #include "mount/kernel/own_request_clock.h"
 #include "mount/procfs/restart_detector.h"
 #include "posix/directory_path.h"
@@ -74,8 +75,8 @@ class DirectoryMover {
                                      pid_t thread_id, MonotonicTime fetch_time);
   // Call it for the LOOKUP or RELEASE of a file, because a path or a descriptor can become a bind mount.
   void record_file_use() { may_have_new_uses_ = true; }
-  // Returns the directory whose dentry a LOOKUP that arrives now may be revalidating, or 0.
-  NodeId find_revalidated_node(const NodeLocation& location);
+  // Returns the directory whose dentry the thread's current LOOKUP may be revalidating, or 0.
+  NodeId find_revalidated_node(const NodeLocation& location, pid_t thread_id);
   // Call it before such a LOOKUP is answered with an error or another inode, which drops the dentry from the
   // tree. Returns false if that would detach a mount below a directory that still exists.
   Task<bool> may_invalidate_entry(NodeId node_id);
@@ -87,14 +88,12 @@ class DirectoryMover {
   NodeId answer_own_lookup(const NodeLocation& location);
 
  private:
-  // Each pair is a location and the node that belongs there, from the root on.
-  using Plan = std::vector<std::pair<NodeLocation, NodeId>>;
-
   struct Move {
     explicit Move(EventLoop& loop) : start_time(loop.now()), advanced(loop) {}
     MonotonicTime start_time;
     Notifier advanced;
     bool has_called_kernel = false;
+    bool is_contended = false;  // Its last lookup has failed for a lock of the kernel.
     bool needs_repeat = false;  // The path may have changed, or the entry been dropped, since its fetch.
     std::optional<bool> has_succeeded;  // Absent while it runs.
   };
@@ -118,10 +117,15 @@ class DirectoryMover {
   Task<> run_move(NodeId node_id, Duration delay = 0s);
   // Unhashes the dentry of a removed directory, so that getcwd fails inside it.
   Task<> invalidate_entry(NodeId node_id);
-  Task<Status> apply_plan(Plan plan, MonotonicTime fetch_time);
+  [[nodiscard]] bool has_contended_move() const;
+  // Returns no steps unless the ancestors are at their locations and no other node is at the last one.
+  MovePlan plan_single_move(NodeId node_id, const std::vector<posix::PathStep>& steps);
+  Task<Status> apply_plan(MovePlan plan, RunningPlan& running, Move& move);
+  // For a plan that the mount process may not look up. getcwd then fails instead of giving an old path.
+  Task<> unhash_misplaced_entries(MovePlan plan, MonotonicTime fetch_time);
   Task<Status> try_move(NodeId node_id);
   // Gives the node at the last location of `plan` a private name, and then moves it in the background.
-  Task<Status> vacate_location(NodeId node_id, Plan plan, MonotonicTime fetch_time);
+  Task<Status> vacate_location(NodeId node_id, MovePlan plan, RunningPlan& running, Move& move);
   // For a reply that returns the node at `destination`, on which the kernel tries to move it.
   void record_departure(NodeId node_id, const NodeLocation& destination);
   // True if the node has a parent other than that of `location`, and it was confirmed after `fetch_time`.
@@ -143,23 +147,16 @@ class DirectoryMover {
   ReplyTracker& replies_;
   PendingMoves pending_moves_{replies_};
   absl::flat_hash_map<NodeId, std::shared_ptr<Move>> moves_;
-  Plan running_plan_;
-  MonotonicTime plan_fetch_time_;
-  bool has_reached_plan_end_ = false;
-  bool is_plan_superseded_ = false;
-  bool has_conflicting_lookup_ = false;  // A reply has returned a node of the plan under another parent.
+  RunningPlans plans_{loop_};
   absl::flat_hash_set<NodeId> former_parents_;         // Of the directories in `moves_`.
   absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
-  bool is_plan_contended_ = false;
   GenerationCache<NodeLocation, NodeId> former_occupants_{64};
   GenerationCache<NodeId, MonotonicTime> move_times_{64};
   GenerationCache<InodeId, std::string> name_hints_{256};
   absl::flat_hash_map<NodeId, MonotonicTime> check_start_times_;  // Of each running check_location.
   Notifier check_finished_{loop_};
   absl::flat_hash_set<NodeLocation> invalidated_locations_;  // Until the LOOKUP of invalidate_entry.
-  bool is_applying_plan_ = false;
   bool may_have_new_uses_ = false;
-  Notifier plan_finished_;
   RenameArbiter arbiter_;
   RestartDetector restarts_{loop_};
   TaskScope tasks_;

@@ -39,7 +39,13 @@ void ReplyTracker::record_request(pid_t thread_id) {
   replies_by_thread_.erase(thread_id);
 }
 
+std::optional<MonotonicTime> ReplyTracker::find_last_reply_time(pid_t thread_id) {
+  const MonotonicTime* reply_time = last_reply_times_.find(thread_id);
+  return reply_time == nullptr ? std::nullopt : std::optional(*reply_time);
+}
+
 void ReplyTracker::record_sent_reply(pid_t thread_id) {
+  if (thread_id != 0) last_reply_times_[thread_id] = loop_.now();
   const auto* replies = replies_by_thread_.find(thread_id);
   if (replies == nullptr) return;
   for (const std::weak_ptr<TrackedReply>& reference : *replies) {

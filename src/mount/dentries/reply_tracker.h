@@ -38,6 +38,7 @@ class ReplyTracker {
   // Call these at the arrival of each synchronous request, and after its reply.
   void record_request(pid_t thread_id);
   void record_sent_reply(pid_t thread_id);
+  std::optional<MonotonicTime> find_last_reply_time(pid_t thread_id);
   // True once a thread without an id has sent a request. Only a lock is a proof for it.
   [[nodiscard]] bool has_anonymous_callers() const { return has_anonymous_callers_; }
 
@@ -63,6 +64,7 @@ class ReplyTracker {
   NodeTable& nodes_;
   // An eviction loses a proof, and so is safe.
   GenerationCache<pid_t, std::vector<std::weak_ptr<TrackedReply>>> replies_by_thread_{4096};
+  GenerationCache<pid_t, MonotonicTime> last_reply_times_{4096};
   bool has_anonymous_callers_ = false;
   TaskScope tasks_;
 };

@@ -68,6 +68,14 @@ int write_size_notification(int device, std::uint64_t size, std::uint64_t node_i
   return write_notification(device, FUSE_NOTIFY_STORE, body, {nullptr, body.size});
 }
 
+std::function<int()> make_entry_invalidation(int device, std::uint64_t directory_id, std::string name,
+                                             std::uint32_t flags) {
+  return [device, directory_id, name = std::move(name), flags]() mutable {
+    const fuse_notify_inval_entry_out body{directory_id, static_cast<std::uint32_t>(name.size()), flags};
+    return write_notification(device, FUSE_NOTIFY_INVAL_ENTRY, body, {name.data(), name.size() + 1});
+  };
+}
+
 }  // namespace
 
 KernelCaller::KernelCaller(AsioEventLoop& loop)
@@ -205,13 +213,16 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
 Task<bool> KernelCaller::lock_entry(std::uint64_t directory_id, std::string name) {
   // Older kernels ignore FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
   if (protocol_minor_ < 39) co_return false;
-  const std::function<int()> notify = [device = device_.get(), directory_id, name]() mutable {
-    const fuse_notify_inval_entry_out body{directory_id, static_cast<std::uint32_t>(name.size()),
-                                           FUSE_EXPIRE_ONLY};
-    return write_notification(device, FUSE_NOTIFY_INVAL_ENTRY, body, {name.data(), name.size() + 1});
-  };
+  const std::function<int()> notify =
+      make_entry_invalidation(device_.get(), directory_id, std::move(name), FUSE_EXPIRE_ONLY);
   const int error_number = co_await call_on_shared_thread(notify);
   co_return error_number == 0;
+}
+
+Task<> KernelCaller::unhash_entry(std::uint64_t directory_id, std::string name) {
+  const std::function<int()> notify =
+      make_entry_invalidation(device_.get(), directory_id, std::move(name), /*flags=*/0);
+  co_await call_on_shared_thread(notify);
 }
 
 void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {

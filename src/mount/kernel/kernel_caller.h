@@ -74,6 +74,8 @@ class KernelCaller {
   // Returns true if `directory_id` has a dentry for `name`, and the directory's exclusive lock was taken
   // after this call began. It needs no path or permission, and keeps the dentry.
   Task<bool> lock_entry(std::uint64_t directory_id, std::string name);
+  // Removes the dentry from the tree, and detaches the mounts below it. Waits for the directory's lock.
+  Task<> unhash_entry(std::uint64_t directory_id, std::string name);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.

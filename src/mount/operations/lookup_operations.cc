@@ -32,7 +32,7 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   link_counts_.begin_lookup(thread.thread_id);
   const InodeId source_id = nodes_.get_inode_id(lookup_history_.find_rename_source(thread, location));
   const MonotonicTime fetch_time = loop_.now();
-  const NodeId revalidated_id = mover_.find_revalidated_node(location);
+  const NodeId revalidated_id = mover_.find_revalidated_node(location, thread.thread_id);
   if (lookup_history_.must_restart_lookup(thread, revalidated_id == 0)) co_return ErrorCode::kStaleHandle;
   Result<Resolved> resolved = co_await resolve_name(request.get_caller(), location);
   if (resolved.code() == ErrorCode::kCorruption) {
