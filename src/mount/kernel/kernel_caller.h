@@ -41,6 +41,8 @@ class KernelCaller {
   void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
+  // True if the kernel writes back a copy of a page, and has no timeout for requests: before Linux 6.15.
+  [[nodiscard]] bool permits_unanswered_writeback() const { return protocol_minor_ <= 42; }
   // See file_position_guard.h. Linux 6.12 has protocol 7.41.
   [[nodiscard]] bool advances_file_position() const { return protocol_minor_ <= 41; }
   // False once the connection is aborted, or the mount has stopped reading requests.

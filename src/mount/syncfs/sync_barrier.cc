@@ -117,12 +117,14 @@ bool SyncBarrier::needs_close(const SentinelHolder& holder) const {
 }
 
 Task<> SyncBarrier::run_sentinel(int failure_count) {
+  const NodeId page_node_id = kernel_.permits_unanswered_writeback() ? add_sentinel().get_node_id() : 0;
   const SentinelInode& sentinel = add_sentinel();
   const NodeId node_id = sentinel.get_node_id();
-  const auto holder = holders_[node_id] = std::make_shared<SentinelHolder>();
+  const auto holder = holders_[node_id] = std::make_shared<SentinelHolder>(page_node_id);
   // The close must follow the save, because syncfs does not wait for the writeback of a close.
   const absl::Cleanup close_sentinel = [&] {
     unsaved_node_ids_.erase(node_id);
+    sentinels_.erase(page_node_id);
     sentinels_.erase(node_id);
     holder->request_close();
   };

@@ -6,6 +6,10 @@
 // Invariant: the mount keeps it armed while a handle allows a shared writable mapping, and fills a page of
 // such a file only while it is armed.
 //
+// Once the connection has ended, older kernels drop a modified page without an error. There a second sentinel
+// has an unanswered WRITE until the same time. Its abort fails a syncfs that is waiting when all processes
+// are killed.
+//
 // The sentinel's descriptor keeps the file system alive. So if an unmount may be waiting for it, the barrier
 // is disarmed once no writable handle remains.
 #pragma once

@@ -1,7 +1,7 @@
 """Every process of a mount with the sync barrier is killed while syncfs waits for it. syncfs must fail.
 
 The mount is stopped first, so that it sends no modified page to the servers. With --control it resumes instead.
-The kernel decides the result: Linux 6.12 drops the page without an error, and Linux 7.3 reports one.
+Linux 6.12 drops the page without an error, so there the result depends on the unanswered WRITE of a sentinel.
 """
 # Properties: seconds=10 linux=6.6
 import concurrent.futures

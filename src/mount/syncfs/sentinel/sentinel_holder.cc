@@ -53,7 +53,7 @@ int close_device_in_thread(int device) {
   return ::close_range(device, device, CLOSE_RANGE_UNSHARE) == 0 ? 0 : errno;
 }
 
-SentinelHolder::SentinelHolder() {
+SentinelHolder::SentinelHolder(NodeId page_node_id) : page_node_id_(page_node_id) {
   // Without the pipe, hold_sentinel fails.
   std::array pipe_ends{-1, -1};
   std::ignore = ::pipe2(pipe_ends.data(), O_CLOEXEC);
@@ -91,6 +91,10 @@ int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id,
       std::filesystem::canonical("/proc/thread-self/fd", error) / std::to_string(directory.get());
   if (error) return error.value();
 
+  if (page_node_id_ != 0) {
+    if (const int error_number = SentinelFile(directory, page_node_id_).start_page_writeback())
+      return error_number;
+  }
   SentinelFile sentinel(directory, node_id);
   if (const int error_number = sentinel.make_dirty(skips_fsync)) return error_number;
   is_dirty_ = true;

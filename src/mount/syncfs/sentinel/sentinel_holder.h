@@ -18,7 +18,8 @@ int close_device_in_thread(int device);
 // Construct and destroy it on a thread that has the process's descriptor table.
 class SentinelHolder {
  public:
-  SentinelHolder();
+  // Unless `page_node_id` is 0, hold_sentinel first starts the writeback of a page of that sentinel.
+  explicit SentinelHolder(NodeId page_node_id);
 
   // Blocks, and sets errno on failure. Prefers the descriptor of `holder`, which may be null, because
   // that needs no path to the mount's root.
@@ -37,6 +38,7 @@ class SentinelHolder {
   [[nodiscard]] bool has_mount_table_changed() const { return has_mount_table_changed_; }
 
  private:
+  NodeId page_node_id_;
   FileDescriptor pipe_read_end_;
   FileDescriptor pipe_write_end_;
   std::filesystem::path directory_path_;  // In /proc. Constant once is_dirty_ is set.

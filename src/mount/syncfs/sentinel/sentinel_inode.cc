@@ -114,6 +114,12 @@ int SentinelFile::write_back_inode(bool skips_fsync) {
   return 0;
 }
 
+int SentinelFile::start_page_writeback() {
+  if (!file_) return open_error_number_;
+  const FileDescriptor file = open_file(O_RDWR);
+  return file ? writer_process_.write_in_process(file_, file) : errno;
+}
+
 SentinelInode::~SentinelInode() {
   finish_steps();
   finish_writeback();

@@ -49,6 +49,9 @@ class SentinelFile {
   // Makes the inode dirty and writes it back. The kernel reports the error of that SETATTR to the next
   // syncfs.
   int write_back_inode(bool skips_fsync);
+  // Queues the WRITE of a modified page, which the SentinelInode answers at its destruction. The inode stays
+  // clean.
+  int start_page_writeback();
 
  private:
   [[nodiscard]] FileDescriptor open_file(int flags) const;

@@ -1,5 +1,6 @@
 #include "mount/syncfs/sentinel/sentinel_writer.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
@@ -20,13 +21,24 @@ constexpr int kMappedDescriptor = 0;
 constexpr int kSocketDescriptor = 1;
 constexpr int kWrittenDescriptor = 2;
 
+// The removal of the mapping starts the writeback.
+int modify_first_page(const FileDescriptor& file) {
+  void* const page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  return page == MAP_FAILED || ::madvise(page, 1, MADV_POPULATE_WRITE) != 0 || ::munmap(page, 1) != 0 ? errno
+                                                                                                      : 0;
+}
+
+int write_file(const FileDescriptor& file) {
+  return (::fcntl(file.get(), F_GETFL) & O_DIRECT) != 0 ? write_sentinel(file) : modify_first_page(file);
+}
+
 }  // namespace
 
 int SentinelWriter::run_process() {
   ::prctl(PR_SET_NAME, std::string(kProcessName).c_str());
   int error_number = ::mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE, kMappedDescriptor, 0) == MAP_FAILED
                          ? errno
-                         : write_sentinel(FileDescriptor(kWrittenDescriptor));
+                         : write_file(FileDescriptor(kWrittenDescriptor));
   ::send(kSocketDescriptor, &error_number, sizeof(error_number), MSG_NOSIGNAL);
   ::recv(kSocketDescriptor, &error_number, sizeof(error_number), 0);
   return EXIT_SUCCESS;

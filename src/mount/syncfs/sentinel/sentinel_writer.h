@@ -29,6 +29,7 @@ class SentinelWriter {
   ~SentinelWriter();
 
   // Call it once. Starts the process, and returns an error number or the result of its write_sentinel.
+  // If `written_file` lacks O_DIRECT, the process instead modifies its first page through a mapping.
   int write_in_process(const FileDescriptor& mapped_file, const FileDescriptor& written_file);
 
  private:
