@@ -177,7 +177,13 @@ class FaultInjector {
     const Node damaged_node = cluster_.get_server(set.at("leader"));
     SHOAL_TRY(damage_disks({damaged_node}, flip_segment_bits));
     SHOAL_TRY(stop_followers_in_turn(set));
-    return to_status(cluster_.run_admin_command({"fsck", "--scrub", "--require-all-replicas"}));
+    // Under load, fsck can find no fault but ask for a repetition. Any other failure ends the run.
+    Status status;
+    SHOAL_TRY(wait_until(kCommandTimeout, "a complete scrub", [&] {
+      status = to_status(cluster_.run_admin_command({"fsck", "--scrub", "--require-all-replicas"}));
+      return status || status.error().message.find("\nIncomplete: ") == std::string::npos;
+    }));
+    return status;
   }
 
   // The server exits when it finds the damage, at the latest in the scrub, and is rebuilt after its restart.
