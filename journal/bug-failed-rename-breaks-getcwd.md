@@ -11,8 +11,7 @@ mount had removed, `getcwd` in the source gave `ENOENT` until its name was looke
 the kernel then dropped the dentry again. The mount now also waits until the caller has applied the reply.
 
 **Not fixed.** In Linux 6.12's source, `ENOENT` from RMDIR invalidates the dentry too. The tester's script did not reproduce that on 7.3.
-A file whose rename failed in this way shows as deleted in `/proc/PID/fd`.
 
-**Cost.** `getcwd` can still fail for some tens of milliseconds. With mounts below the source, a rename into a removed working directory or descriptor gives `ESTALE`, not `ENOENT`.
+**Later.** A rename into a removed directory now [keeps its dentries](verdicts-names.md). The restoration remains for a source that another client has renamed, where `getcwd` can fail for some tens of milliseconds.
 
 **Test.** `mount/failed-rename-breaks-getcwd`, and its variant `stalled`.

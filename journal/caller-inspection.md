@@ -31,7 +31,7 @@ These still break the rule:
 |---|---|---|
 | `update_directory_path` | `fchdir` with `O_PATH` accepts a path that was verified in the last 15 s, and any `fchdir` proceeds after 1 s, so `getcwd` can be old | The exact path makes every relative call depend on the sets of all ancestors, and `getcwd` without `fchdir` is as old |
 | `check_squashed_call` | `access` and `chdir` of a squashed root succeed. Later calls are checked | A refusal would fail root's `stat` of every private inode |
-| `make_caller` | Where the mount repeats a check, an invisible uid 0 has capabilities unless the kernel is known to have accepted it as the former owner, and under root squash the kernel's check of groups stands | A refusal would take root's and the groups' rights from every such caller |
+| `make_caller` | Where the mount repeats a check, an invisible uid 0 has capabilities unless the kernel may have accepted its SETATTR as that of the former owner, and under root squash the kernel's check of groups stands | A refusal would take root's and the groups' rights from every such caller |
 | `set_attributes` | Another user's `chown` without ids of a setuid file that is open for writing changes nothing, but gives no `EPERM` | An error would fail that user's permitted writes |
 
 ## Directory times
@@ -92,7 +92,9 @@ The kernel accepts the owner before it looks at capabilities, so the SETATTR is 
 |---|---|
 | `EPERM` | It is wrong for root, and the kernel does not repeat the call |
 | `ESTALE` without the installation | A path that ends at a bind mount or "." sends no LOOKUP, so its repetition would fail too |
-| `ESTALE` until the inode's lock proves the installation | Root's `open` and `futimens` would fail after every remote `chown` |
+
+The error lasts until the inode's lock proves the installation. That was first rejected, because root's `open` and `futimens` would fail after every remote `chown`.
+The `open` now waits for that proof, and a refused SETATTR is one, because it holds the lock.
 
 ## `int $0x80`
 

@@ -306,3 +306,6 @@ Granting no lease during a notification was not built: a new leader would not kn
 |---|---|---|
 | `version-regression` | Covers loads beside writes, and `sendfile` after an overwrite. `RequiresACachedReadToSeeWhatAnEarlierCallHasSeen` replaces `RequiresACachedReadToSeeOnlyTheUpdatesThatHaveReturned` | [Page permits](page-permits.md) fixed finding 18 |
 | `request-count` | A count that a move overlaps is repeated, whatever its result. The limits are unchanged | The controller levels bytes at any time, and the counters include the requests of its moves |
+| `request-count` | Omits `get_stripes` and `confirm_missing_inode` | One count had 318 `get_permissions` requests. The chunk sweep sends up to 320 a second, from 10 s after a move or an election. That record was not kept, so the cause is inferred. The counters now name these requests separately, so those of clients and proxies still count |
+| `application-error` | `SIGBUS` after a fence is allowed until that mount has loaded the word after the lease's expiry, not for 45 s | The fault model gives no time limit, and the first request for the page causes the fence, once 216 s later. The 45 s were the longest life of a mapping. The new rule is stricter from 12 to 45 s, and afterwards allows only a word that no load has read |
+| `flip-bits` | Repeats a scrub whose result is `Incomplete` | One run ended there, because one object changed during all 32 scans. That documented result reports no fault. The final scrub, without load, is not repeated |

@@ -42,7 +42,7 @@ Proceeding at once was rejected on paper: the notification makes the kernel disc
 
 ## What still depends on time
 
-- `kRevalidationDelay`: a LOOKUP of the old name that arrives 20 ms after a move is taken for no revalidation. If it is one, its `ENOENT` detaches the mounts below the directory.
+- `kRevalidationDelay`: a LOOKUP of the old name is no revalidation if its thread's previous reply followed the move, which no test stalls. A caller without an id has only the arrival 20 ms after the move, and a move within one parent counts as applied after 20 ms. A wrong `ENOENT` detaches the mounts below the directory.
   The two requests are equal, and the kernel holds no lock for a revalidation.
 - `kMountRetention`, `kMaxWalkStepTime` and the timeouts of `RenameArbiter` affect `getcwd` and those mounts.
 

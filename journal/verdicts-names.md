@@ -11,20 +11,22 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 | A stalled rename | `stalled-hidden-rename-keeps-old-parent` | Fixed | Likewise |
 | `mkdir` of a moved directory | `mkdir-through-temporary-node-gives-estale` | Fixed | Likewise. Lock contention can still give `ESTALE` |
 | `inotify` in a moved directory | `creation-misses-inotify` | Fixed in part | Likewise. Open for a repeated call, and for a name that equals its directory's: both still get a temporary node |
-| A directory's lock | `directory-lock-has-two-holders` | Open | `fuse_dir_operations` has no `flock` or `lock`, so the `flock` system call and `vfs_lock_file` grant the lock without a request. One and two lockers send the same OPENDIRs as two listings |
+| A directory's lock | `directory-lock-has-two-holders` | No fix is possible. This argument has had no second reading | `fuse_dir_operations` has no `flock` or `lock`, so the kernel decides without a request. Let two mounts have the directory open, and no lock. A nonblocking lock must succeed on whichever calls first, so both kernels must be ready to grant it, and both do if both call. The token [below](#attempts-to-refute) only exchanges that for a false `EWOULDBLOCK`, which tells a program that another instance runs |
 | `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify` and FIFOs. Open for leases | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
 | `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too. Otherwise open | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
 | `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
+| The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination` | Fixed. Open for a destination that only `O_PATH` holds | Both failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. A call that loses its source twice gets `ESTALE`, so a destination without a handle keeps the former reply |
 | `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
 | A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | A clear error, in part | It passes without a marker. The scan enters the namespaces that a bind mount or descriptor holds, and the lookup gives `EINTR`. Open for a mount process that may not enter them, a namespace of one thread, and a detached tree |
-| The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | Open, as a clear error | The calls give `ESTALE`. Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
+| The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | A clear error. Open for `getcwd` with mounts below | The calls give `ESTALE`. `getcwd` gave the old path without end, and now fails (`unprivileged-mount-keeps-old-getcwd`). Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
 | A locked old parent | `locked-parent-delays-move`, `.hidden-caller` | No fix is possible for `..`; a clear error otherwise | `__d_unalias` gives `ESTALE` unless it gets the old parent's lock, and `..` follows the dentry. A temporary node for an unknown call could become a working directory |
 | A new owner's `fchmod` | `descriptor-fails-after-remote-chown` | Open | `fuse_do_setattr` calls `setattr_prepare` before any request. A `chown` could wait until each mount with an open handle has refreshed the owner. That needs a protocol: watches cover only the content of regular files |
 | The same without a path | `.unmounted` | Open, as a clear error | No proof exists for a caller without an id. The error ends after 2 s only for a user who has lost no right |
 | An untraceable squashed root's `access` | None | No bug | access(2) warns that its answer can be wrong where the server maps ids, and names FUSE. The call that follows is checked |
 | Its `chdir` | None | Open | Its requests equal those of `stat`, so a refusal would fail `ls -l` of a directory with a private subdirectory. `fuse_permission` sends ACCESS only without `default_permissions`, and then the mount would need the groups of callers that it cannot see |
 | Another user's untraceable `chown` without ids | `untraceable-chown-ignores-owner` | Fixed in part | It failed before. Open while that mount has the file open for writing: a permitted write sends the same SETATTR. Nothing changes then |
-| `fchmod` by an invisible uid 0 without capabilities | `hidden-root-keeps-ownership` | A clear error, in part | It failed before. Open if a reply with the new owner overlaps the call or is discarded, and for a removal from a sticky directory that overlaps the `chown` |
+| `fchmod` by an invisible uid 0 without capabilities | `hidden-root-keeps-ownership`, `hidden-root-overlaps-installation` | A clear error | Both failed before. Root with capabilities still gets that `ESTALE` once: its SETATTR is the same, and `fchmod` is never repeated. Only a `chown` that waits for the mounts with a handle would avoid it |
+| Its removal from a sticky directory during the `chown` | None | No bug | `vfs_unlink` checks the owner before it locks the file. On ext4, with both calls queued behind a write, the former owner's `unlink` took effect after `fchown` had returned in 8 of 10 attempts |
 | `getcwd` after an untraceable `fchdir` | `untraceable-fchdir-keeps-old-path` | Fixed in part | It failed before. Open for `O_PATH`, which sends no OPENDIR, and if the verification takes over 1 s. A refusal then would fail relative calls while an ancestor's set is down |
 | An untraceable path through a wide directory while a set is down | None | A clear error. Open as a loss of availability | [No request distinguishes it from `stat`](caller-inspection.md#telling-a-permission-check-from-stat-without-tracing). No second model has tried to refute that |
 | `link` gives `ENOENT` or stalls; `getfacl` gives `EINVAL` | `link-*`, `unmapped-acl-entry-gives-einval.getfacl` | Open | Not attempted again |
