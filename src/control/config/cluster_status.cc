@@ -100,7 +100,7 @@ void report_stalled_logs(const ServerMonitor& monitor, pb::SetStatus& set, pb::C
   const auto voter_count = std::ranges::count_if(members, &pb::MemberStatus::is_voter);
   auto writing_count = std::ranges::count_if(members, is_working_voter);
   for (const pb::MemberStatus& member : members) {
-    if (!monitor.is_log_stalled(*leader, member)) continue;
+    if (!is_working_voter(member) || !monitor.is_log_stalled(*leader, member)) continue;
     status.add_warnings(
         fmt::format("server {} of set {} {}", member.member().name(), set.id(),
                     member.is_out_of_space() ? "has no space for its log" : "acknowledges no log entries"));

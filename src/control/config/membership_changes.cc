@@ -65,7 +65,7 @@ class SetRepairPlanner {
     if (update_addresses(set)) return true;
     const pb::Heartbeat* leader = monitor_.find_leader(set.id());
     if (leader == nullptr) return false;
-    return record_convergence(set, leader->replica()) || replace_lost_member(set, leader->replica()) ||
+    return record_convergence(set, leader->replica()) || replace_lost_member(set, *leader) ||
            replace_undersized_learner(set, *leader) || update_weight(set);
   }
 
@@ -101,9 +101,14 @@ class SetRepairPlanner {
     return true;
   }
 
-  // A member that only the configuration leader cannot hear is not lost.
-  [[nodiscard]] bool is_lost(const pb::RaftMember& member, const pb::ReplicaStatus& leader) const {
-    const pb::MemberStatus* status = find_member_status(leader, member.id());
+  // A member that stores none of the committed entries is lost even if it sends heartbeats. One that only the
+  // configuration leader cannot hear is not.
+  [[nodiscard]] bool is_lost(const pb::RaftMember& member, const pb::Heartbeat& leader) const {
+    const pb::MemberStatus* status = find_member_status(leader.replica(), member.id());
+    if (status != nullptr && status->match_index() < leader.replica().commit_index() &&
+        monitor_.is_log_stalled(leader, *status, replacement_delay_)) {
+      return true;
+    }
     if (status != nullptr && status->is_alive()) return false;
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
     if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;
@@ -125,7 +130,7 @@ class SetRepairPlanner {
     });
   }
 
-  bool replace_lost_member(pb::SetRecord& set, const pb::ReplicaStatus& leader) {
+  bool replace_lost_member(pb::SetRecord& set, const pb::Heartbeat& leader) {
     if (set.members_size() < kReplicaCount) return assign_spare(set, {});
     for (const pb::RaftMember& member : set.members()) {
       if (is_lost(member, leader) && (reinstate_member(set, member, leader) || assign_spare(set, member)))
@@ -136,13 +141,13 @@ class SetRepairPlanner {
 
   // A departing member that has returned needs no rebuild.
   bool reinstate_member(pb::SetRecord& set, const pb::RaftMember& replaced,
-                        const pb::ReplicaStatus& leader) const {
+                        const pb::Heartbeat& leader) const {
     auto& departing_members = *set.mutable_departing_members();
     for (auto position = departing_members.begin(); position != departing_members.end(); ++position) {
-      const pb::MemberStatus* status = find_member_status(leader, position->id());
+      const pb::MemberStatus* status = find_member_status(leader.replica(), position->id());
       const pb::ServerRecord* server = configuration_.find_server(position->name());
-      if (status == nullptr || !is_working_voter(*status) || server == nullptr || !server->is_added() ||
-          server->member_id() != position->id()) {
+      if (status == nullptr || !is_working_voter(*status) || monitor_.is_log_stalled(leader, *status) ||
+          server == nullptr || !server->is_added() || server->member_id() != position->id()) {
         continue;
       }
       departing_members.erase(position);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <tuple>
 
 #include "control/node/server_identity.h"
 #include "raft/high_water_mark.h"
@@ -11,20 +12,6 @@ namespace {
 
 constexpr std::size_t kMaxServerCount = 16384;
 constexpr std::size_t kMaxRefusalCount = 1024;
-
-std::map<std::uint64_t, MemberLag> compute_lags(const ServerReport& previous,
-                                                const pb::ReplicaStatus& replica,
-                                                MonotonicTime current_time) {
-  std::map<std::uint64_t, MemberLag> lags;
-  if (replica.role() != pb::ReplicaStatus::LEADER) return lags;
-  for (const pb::MemberStatus& member : replica.members()) {
-    if (!is_working_voter(member) || member.match_index() >= replica.last_index()) continue;
-    const auto lag = previous.lags.find(member.member().id());
-    const bool is_unchanged = lag != previous.lags.end() && lag->second.match_index == member.match_index();
-    lags[member.member().id()] = is_unchanged ? lag->second : MemberLag{member.match_index(), current_time};
-  }
-  return lags;
-}
 
 }  // namespace
 
@@ -47,6 +34,28 @@ ServerMonitor::ServerMonitor(const EventLoop& loop, const Configuration& configu
       liveness_timeout_(liveness_timeout),
       started_at_(loop.now()) {}
 
+std::map<std::uint64_t, MemberLag> ServerMonitor::compute_lags(const ServerReport& previous,
+                                                               const pb::ReplicaStatus& replica) const {
+  const auto get_progress = [](const MemberLag& lag) {
+    return std::tuple(lag.match_index, lag.rebuilt_bytes, lag.boot_count);
+  };
+  std::map<std::uint64_t, MemberLag> lags;
+  if (replica.role() != pb::ReplicaStatus::LEADER) return lags;
+  for (const pb::MemberStatus& member : replica.members()) {
+    if (member.match_index() >= replica.last_index()) continue;
+    MemberLag& lag =
+        lags[member.member().id()] = {.match_index = member.match_index(), .start_time = current_time_};
+    if (const auto report = reports_.find(member.member().name()); report != reports_.end()) {
+      lag.rebuilt_bytes = report->second.heartbeat.replica().rebuilt_bytes();
+      lag.boot_count = report->second.heartbeat.high_water_mark().boot_count();
+    }
+    const auto previous_lag = previous.lags.find(member.member().id());
+    if (previous_lag != previous.lags.end() && get_progress(previous_lag->second) == get_progress(lag))
+      lag.start_time = previous_lag->second.start_time;
+  }
+  return lags;
+}
+
 Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, ConnectionId connection_id) {
   update_time();
   const pb::ServerRecord& server = heartbeat.server();
@@ -62,8 +71,7 @@ Status ServerMonitor::record_heartbeat(const pb::Heartbeat& heartbeat, Connectio
   }
   ServerReport& report = reports_[heartbeat.server().name()];
   const pb::HighWaterMark previous_mark = report.heartbeat.high_water_mark();
-  report = {heartbeat, current_time_, connection_id,
-            compute_lags(report, heartbeat.replica(), current_time_)};
+  report = {heartbeat, current_time_, connection_id, compute_lags(report, heartbeat.replica())};
   // A restarted member reports no bounds until it has rejoined.
   if (previous_mark.member_id() == heartbeat.server().member_id())
     raft::raise_high_water_mark(*report.heartbeat.mutable_high_water_mark(), previous_mark);
@@ -173,10 +181,12 @@ const pb::Heartbeat* ServerMonitor::find_leader(SetId set_id) const {
   return replica_set == nullptr ? nullptr : find_leader(*replica_set);
 }
 
-bool ServerMonitor::is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const {
+bool ServerMonitor::is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member,
+                                   Duration min_duration) const {
   const ServerReport& report = reports_.at(leader.server().name());
   const auto lag = report.lags.find(member.member().id());
-  return lag != report.lags.end() && report.received_at - lag->second.start_time >= liveness_timeout_;
+  return lag != report.lags.end() &&
+         report.received_at - lag->second.start_time >= std::max(min_duration, liveness_timeout_);
 }
 
 bool ServerMonitor::is_unassigned(const pb::ServerRecord& server) const {

@@ -16,7 +16,9 @@ namespace shoal {
 // A member that lacks entries of its leader's log.
 struct MemberLag {
   std::uint64_t match_index = 0;
-  MonotonicTime start_time;  // Of the first heartbeat that showed the lag at this match_index.
+  std::uint64_t rebuilt_bytes = 0;
+  std::uint64_t boot_count = 0;
+  MonotonicTime start_time;  // Of the first heartbeat that showed the lag with these three values.
 };
 
 struct ServerReport {
@@ -60,9 +62,10 @@ class ServerMonitor {
   // Returns the heartbeat of the live leader among the servers of a set, or null.
   [[nodiscard]] const pb::Heartbeat* find_leader(const pb::ReplicaSet& replica_set) const;
   [[nodiscard]] const pb::Heartbeat* find_leader(SetId set_id) const;
-  // True if `member` lacks log entries, and has acknowledged none for the liveness timeout.
-  // `leader` is a result of find_leader.
-  [[nodiscard]] bool is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member) const;
+  // True if `member` lacks log entries, and has neither stored anything nor restarted for `min_duration` and
+  // for the liveness timeout. `leader` is a result of find_leader.
+  [[nodiscard]] bool is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member,
+                                    Duration min_duration = 0s) const;
   // True if `server` is alive and its disk is empty and promised to no set.
   [[nodiscard]] bool is_unassigned(const pb::ServerRecord& server) const;
 
@@ -76,6 +79,8 @@ class ServerMonitor {
     MonotonicTime time;
   };
 
+  [[nodiscard]] std::map<std::uint64_t, MemberLag> compute_lags(const ServerReport& previous,
+                                                                const pb::ReplicaStatus& replica) const;
   [[nodiscard]] Status check_disk_is_unique(const pb::ServerRecord& server) const;
   [[nodiscard]] Status check_heartbeat(const pb::Heartbeat& heartbeat) const;
 
