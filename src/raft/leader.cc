@@ -125,6 +125,7 @@ void Leader::advance_commit_index() {
         index <= node_.engine.get_last_index() && term == node_.get_term(),
         "a leader commits only its own entries by majority: index={} entry_term={} last_index={} term={}",
         index, term, node_.engine.get_last_index(), node_.get_term());
+    proposals_.get_commit_meter().record_commit(index, node_.loop.now());
     node_.applier.advance_commit_index(index);
   }
   continue_transfer();

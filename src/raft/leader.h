@@ -30,6 +30,7 @@ class Leader {
   void propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
                MonotonicTime deadline = MonotonicTime::max());
   void flush_deferred() { proposals_.flush(); }
+  pb::CommitState get_commit_state(MonotonicTime now) { return proposals_.get_commit_meter().get_state(now); }
   // See Replica::propose_desired_members.
   Status propose_desired_members(const std::vector<pb::RaftMember>& members);
 

@@ -44,6 +44,7 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
 void Proposals::pause() {
   is_paused_ = true;
   released_index_ = node_.engine.get_last_index();
+  commit_meter_.record_release(released_index_, node_.loop.now());
   append_scheduler_.release(released_index_, /*needs_all_members=*/true);
 }
 
@@ -117,6 +118,7 @@ void Proposals::append_bulk_proposals() {
 void Proposals::flush() {
   const LogIndex last_index = node_.engine.get_last_index();
   if (std::exchange(released_index_, last_index) == last_index) return;
+  commit_meter_.record_release(last_index, node_.loop.now());
   append_scheduler_.release(last_index, appended_bulk_bytes_ != 0);
 }
 

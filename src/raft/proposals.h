@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "raft/append_scheduler.h"
+#include "raft/commit_meter.h"
 #include "raft/quorum.h"
 #include "raft/replicated_log.h"
 
@@ -34,6 +35,7 @@ class Proposals {
 
   // No follower has been sent a later entry.
   [[nodiscard]] LogIndex get_released_index() const { return released_index_; }
+  [[nodiscard]] CommitMeter& get_commit_meter() { return commit_meter_; }
 
  private:
   struct Proposal {
@@ -65,6 +67,7 @@ class Proposals {
   bool is_deferral_timer_running_ = false;
   Timer deferral_timer_;
   AppendScheduler append_scheduler_;
+  CommitMeter commit_meter_;
 };
 
 }  // namespace shoal::raft

@@ -211,6 +211,10 @@ bool Replica::has_uncertain_election() const {
 
 std::uint64_t Replica::get_commit_index() const { return node_->applier.get_commit_index(); }
 
+pb::CommitState Replica::get_commit_state() const {
+  return node_->leader ? node_->leader->get_commit_state(node_->loop.now()) : pb::COMMIT_STATE_NORMAL;
+}
+
 std::uint64_t Replica::get_fully_replicated_index() const {
   const pb::ReplicaStatus status = get_status();
   std::uint64_t index = status.commit_index();

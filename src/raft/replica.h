@@ -115,6 +115,7 @@ class Replica final : public ReplicatedLog {
   [[nodiscard]] std::uint64_t get_revival_version() const override;
   [[nodiscard]] bool has_uncertain_election() const override;
   [[nodiscard]] std::uint64_t get_commit_index() const override;
+  [[nodiscard]] pb::CommitState get_commit_state() const override;
   [[nodiscard]] std::uint64_t get_fully_replicated_index() const override;
   [[nodiscard]] MonotonicTime get_unanimous_round_time() const override;
 

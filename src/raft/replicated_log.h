@@ -10,6 +10,7 @@
 #include "base/common/result.h"
 #include "base/runtime/future.h"
 #include "base/runtime/task.h"
+#include "proto/raft.pb.h"
 #include "rpc/transport.h"
 #include "storage/storage_engine.h"
 
@@ -114,6 +115,8 @@ class ReplicatedLog {
   // True if a leader was ever elected without proof that its log held every committed entry.
   [[nodiscard]] virtual bool has_uncertain_election() const = 0;
   [[nodiscard]] virtual std::uint64_t get_commit_index() const = 0;
+  // COMMIT_STATE_NORMAL unless this replica leads.
+  [[nodiscard]] virtual pb::CommitState get_commit_state() const = 0;
   // Returns the last index that every voter is known to have stored. 0 unless this replica leads.
   [[nodiscard]] virtual std::uint64_t get_fully_replicated_index() const = 0;
   // At most the start of the last heartbeat round that every voter, of at least three, has answered.

@@ -101,7 +101,7 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   state.last_progress = state.last_reply = loop_.now();
   state.round_trip_time = std::min(state.round_trip_time, state.last_progress - send_time);
   state.may_follow_hint = true;
-  record_answer(state);
+  record_answer(state, response);
   state.last_failure.clear();
   if (keeps_standby_connections_) refresh_standby_connections(set_id, state);
   co_return {};
@@ -133,23 +133,26 @@ Status LeaderLocator::check_not_refused(SetId set_id) {
   return refusal_count > replica_set->servers_size() / 2 ? Status(refusals.begin()->second) : Status();
 }
 
-void LeaderLocator::record_answer(SetState& state) const {
+void LeaderLocator::record_answer(SetState& state, const pb::SetResponse& response) const {
+  state.is_log_stalled = response.commit_state() == pb::COMMIT_STATE_STALLED;
   state.refusals.clear();
   state.last_answer_time = loop_.now();
   state.first_search_time.reset();
 }
 
-bool LeaderLocator::is_unreachable(SetId set_id) {
+bool LeaderLocator::is_unreachable(SetId set_id, SetAccess access) {
   SetState& state = get_state(set_id);
-  if (!state.first_search_time) return false;
+  const bool is_stalled = access == SetAccess::kCommit && state.is_log_stalled;
+  if (!state.first_search_time && !is_stalled) return false;
   if (loop_.now() - state.last_probe_time >= kMaxProbeInterval) probe_members(set_id, state);
-  return loop_.now() - state.first_search_time.value_or(loop_.now()) >=
-         std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
+  return is_stalled ||
+         loop_.now() - state.first_search_time.value_or(loop_.now()) >=
+             std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
 }
 
 bool LeaderLocator::has_recent_answer(SetId set_id) {
   const SetState& state = get_state(set_id);
-  return !state.first_search_time && state.last_answer_time &&
+  return !state.first_search_time && !state.is_log_stalled && state.last_answer_time &&
          loop_.now() - *state.last_answer_time < kMaxRecentAnswerAge;
 }
 
@@ -263,8 +266,8 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address addres
   if (response && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
-    state.is_leader_slow = state.leader == address;
-    record_answer(state);
+    state.is_leader_slow = state.leader == address && response->commit_state() != pb::COMMIT_STATE_DELAYED;
+    record_answer(state, *response);
     set_leader(state, address);
   } else if (response && !response->leader_address().empty() &&
              !(state.is_leader_slow && response->leader_address() == state.leader)) {

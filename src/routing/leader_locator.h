@@ -1,8 +1,8 @@
 // Tracks the leader of each replica set and delivers single attempts to it.
 // When a leader fails or is silent, one search per set finds the next; attempts wait for that search
 // instead of probing for themselves, and attempts in flight to the former leader are abandoned.
-// A leader that answers probes but keeps attempts waiting is not probed again. Its followers are asked
-// instead to answer when they replace it.
+// A leader that answers probes but keeps attempts waiting is not probed again, unless its commits are
+// delayed. Its followers are asked instead to answer when they replace it.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -21,6 +21,9 @@ namespace shoal {
 
 // A member that does not become the leader answers a long poll after this time.
 constexpr Duration kLongPollDuration = 20s;
+
+// What a request needs of a set. A leader whose log is stalled still serves reads.
+enum class SetAccess : std::uint8_t { kRead, kCommit };
 
 using SeedSource = std::function<std::vector<Address>()>;
 
@@ -47,10 +50,11 @@ class LeaderLocator {
   // Fails with kAccessDenied while a majority of the set's members refuses this process's credential.
   Status check_not_refused(SetId set_id);
 
-  // True if a search for the set's leader has had no success for longer than a failover takes. Polling it
-  // keeps the set probed, so that the result becomes false again without any other request.
-  bool is_unreachable(SetId set_id);
-  // True if the leader has answered a moment ago, and has not failed since.
+  // True if a search for the set's leader has had no success for longer than a failover takes. For kCommit,
+  // also true if the leader's last answer reported a stalled log. Polling it keeps the set probed, so that
+  // the result becomes false again without any other request.
+  bool is_unreachable(SetId set_id, SetAccess access);
+  // True if the leader has answered a moment ago, with a log that was not stalled, and has not failed since.
   bool has_recent_answer(SetId set_id);
   // Returns the sets whose leader has answered within `max_age`.
   [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const;
@@ -74,6 +78,7 @@ class LeaderLocator {
     bool is_searching = false;
     bool is_watched = false;
     bool is_leader_slow = false;            // It has answered a probe during the oldest attempt.
+    bool is_log_stalled = false;            // As of last_answer_time.
     int successor_call_count = 0;           // In flight from wait_for_succession.
     std::set<Address> successor_addresses;  // Those for which wait_for_succession runs.
     MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.
@@ -92,7 +97,7 @@ class LeaderLocator {
   };
 
   SetState& get_state(SetId set_id);
-  void record_answer(SetState& state) const;
+  void record_answer(SetState& state, const pb::SetResponse& response) const;
   void track_refusal(SetState& state, const Address& address, const Result<Message>& reply);
   static void set_leader(SetState& state, const Address& leader);
   static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);

@@ -7,41 +7,41 @@ constexpr Duration kPollPeriod = 50ms;
 // A loop over a backlog of failing work must not occupy the event loop.
 constexpr Duration kMinFailureDelay = 10ms;
 
-bool is_unreachable(Router& router, const SlotOwner& owner) {
-  return router.is_unreachable(owner.set_id) || router.is_handoff_stalled(owner);
+bool is_unreachable(Router& router, const SlotOwner& owner, SetAccess access) {
+  return router.is_unreachable(owner.set_id, access) || router.is_handoff_stalled(owner);
 }
 
 Task<> forward_result(Task<Status> task, Promise<Status> result) { result.set_value(co_await task); }
 
-Task<> fail_when_unreachable(Router& router, const SlotSet& slots, Promise<Status> result) {
+Task<> fail_when_unreachable(Router& router, const SlotSet& slots, SetAccess access, Promise<Status> result) {
   do {
     co_await sleep_for(router.get_loop(), kPollPeriod);
-  } while (!has_unreachable_owner(router, slots));
+  } while (!has_unreachable_owner(router, slots, access));
   result.set_value(ErrorCode::kUnavailable);
 }
 
 }  // namespace
 
-bool has_unreachable_owner(Router& router, Slot slot) {
-  return is_unreachable(router, router.get_layout().get_slot_map().find_owner(slot));
+bool has_unreachable_owner(Router& router, Slot slot, SetAccess access) {
+  return is_unreachable(router, router.get_layout().get_slot_map().find_owner(slot), access);
 }
 
-bool has_unreachable_owner(Router& router, const SlotSet& slots) {
+bool has_unreachable_owner(Router& router, const SlotSet& slots, SetAccess access) {
   bool is_found = false;
   router.get_layout().get_slot_map().visit(slots, [&](Interval /*interval*/, const SlotOwner& owner) {
-    is_found = is_found || is_unreachable(router, owner);
+    is_found = is_found || is_unreachable(router, owner, access);
   });
   return is_found;
 }
 
-Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task) {
-  if (has_unreachable_owner(router, slots)) {
+Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task, SetAccess access) {
+  if (has_unreachable_owner(router, slots, access)) {
     co_await sleep_for(router.get_loop(), kMinFailureDelay);
     co_return ErrorCode::kUnavailable;
   }
   const Promise<Status> result(router.get_loop());
   TaskScope tasks;
-  tasks.spawn(fail_when_unreachable(router, slots, result));
+  tasks.spawn(fail_when_unreachable(router, slots, access, result));
   tasks.spawn(forward_result(std::move(task), result));
   co_return co_await result.get_future();
 }
@@ -60,7 +60,7 @@ Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest re
 Task<Status> wait_until_reachable(Router& router, Slot slot) {
   if (router.has_recent_answer(router.find_owner(slot))) co_return {};
   pb::SetRequest request;
-  request.mutable_ping();
+  request.mutable_ping()->set_waits_for_commits(true);
   co_return to_status(co_await router.call_owners(SlotSet(Interval{slot, slot + 1}), std::move(request)));
 }
 

@@ -1,27 +1,29 @@
-// Keeps work that can be postponed, or sent elsewhere, from waiting for a replica set that is down, or
-// for a stalled handoff.
+// Keeps work that can be postponed, or sent elsewhere, from waiting for a replica set that is down or cannot
+// commit, or for a stalled handoff.
 #pragma once
 
 #include "routing/router.h"
 
 namespace shoal {
 
-bool has_unreachable_owner(Router& router, Slot slot);
-bool has_unreachable_owner(Router& router, const SlotSet& slots);
+bool has_unreachable_owner(Router& router, Slot slot, SetAccess access = SetAccess::kCommit);
+bool has_unreachable_owner(Router& router, const SlotSet& slots, SetAccess access = SetAccess::kCommit);
 
 // Returns the result of `task`. Cancels it, and fails with kUnavailable, once an owner of `slots` is
 // unreachable. A request of a cancelled task may still take effect.
-Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task);
+Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task,
+                                 SetAccess access = SetAccess::kCommit);
 template <typename T>
 Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Result<T>> task) {
   const auto get_status = [](Task<Result<T>> call) -> Task<Status> { co_return to_status(co_await call); };
   co_return co_await run_while_reachable(router, std::move(slots), get_status(std::move(task)));
 }
 
-// Router::call_slot under run_while_reachable.
+// Router::call_slot under run_while_reachable, for a read.
 Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest request);
 
-// Sends a request only if the owner of `slot` has not answered recently. Fails after the request timeout.
+// Returns once the owner of `slot` can commit. Sends a request only if it has not answered recently. Fails
+// after the request timeout.
 Task<Status> wait_until_reachable(Router& router, Slot slot);
 
 }  // namespace shoal

@@ -96,7 +96,9 @@ class Router {
   Task<Result<pb::VolumeUsage>> fetch_layout(Duration timeout);
 
   // See LeaderLocator. routing/reachability.h builds on these.
-  bool is_unreachable(SetId set_id) { return locator_.is_unreachable(set_id); }
+  bool is_unreachable(SetId set_id, SetAccess access = SetAccess::kRead) {
+    return locator_.is_unreachable(set_id, access);
+  }
   [[nodiscard]] bool is_handoff_stalled(const SlotOwner& owner) const {
     return stalled_handoffs_.is_stalled(owner, loop_.now());
   }

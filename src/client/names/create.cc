@@ -40,10 +40,11 @@ Task<Status> create_in_entry_slot(Transaction& transaction, pb::EntryName name, 
   co_return {};
 }
 
-// Fails with kNeedsTransaction if the owner of `slot` is unreachable. Should that set still prepare the
+// Fails with kNeedsTransaction if the inode's set is unreachable. Should that set still prepare the
 // inode, it finds the transaction uncommitted and removes the inode.
-Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::EntryName name,
+Task<Status> create_in_other_slot(Transaction& transaction, InodePlacement placement, pb::EntryName name,
                                   const NewFile& file, pb::Attributes& attributes) {
+  const Slot slot = placement.slot;
   transaction.set_decision_slot(get_entry_slot(name));
   pb::Step step;
   pb::Step::CreateInode& create = *step.mutable_create_inode();
@@ -52,7 +53,8 @@ Task<Status> create_in_other_slot(Transaction& transaction, Slot slot, pb::Entry
   *create.mutable_inode() = make_new_inode(file);
   const Status status =
       co_await run_while_reachable(transaction.get_session().router, SlotSet(Interval{slot, slot + 1}),
-                                   transaction.prepare(std::move(step), make_payloads(file)));
+                                   transaction.prepare(std::move(step), make_payloads(file)),
+                                   get_required_access(placement.has_alternative));
   if (status.code() == ErrorCode::kUnavailable) co_return ErrorCode::kNeedsTransaction;
   SHOAL_CO_TRY(status);
   attributes = transaction.get_outcome().attributes();
@@ -96,7 +98,7 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
     Task<Status> creation =
         placement.is_with_entry
             ? create_in_entry_slot(transaction, std::move(name), file, attributes)
-            : create_in_other_slot(transaction, placement.slot, std::move(name), file, attributes);
+            : create_in_other_slot(transaction, placement, std::move(name), file, attributes);
     attributes.Clear();
     const Status status = co_await creation;
     // The inode was accepted, so an error concerns its entry.

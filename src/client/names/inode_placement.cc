@@ -68,7 +68,8 @@ std::optional<Slot> InodePlacer::draw_slot(bool has_alternative) {
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const Slot slot = router_.get_loop().generate_random() % kSlotCount;
     const bool is_excluded = has_alternative ? refusals_.was_refused(slot) : refusals_.is_full(slot);
-    if (!is_excluded && !has_unreachable_owner(router_, slot)) return slot;
+    if (!is_excluded && !has_unreachable_owner(router_, slot, get_required_access(has_alternative)))
+      return slot;
   }
   return std::nullopt;
 }

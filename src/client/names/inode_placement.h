@@ -36,6 +36,11 @@ class PlacementRefusals {
   absl::btree_map<SetId, SetRefusal> set_refusals_;
 };
 
+// Without an alternative, a creation waits for a stalled log instead of failing with kNoSpace.
+constexpr SetAccess get_required_access(bool has_alternative) {
+  return has_alternative ? SetAccess::kCommit : SetAccess::kRead;
+}
+
 struct InodePlacement {
   Slot slot = 0;
   bool is_with_entry = false;

@@ -254,14 +254,14 @@ Task<> DirectoryWidener::wait_for_all_sets() {
     co_return;
   }
   pb::SetRequest request;
-  request.mutable_ping();
+  request.mutable_ping()->set_waits_for_commits(true);
   Backoff backoff(context_.loop, 1ms, 200ms);
   while (!co_await context_.router.call_owners(kAllSlots, request)) co_await backoff.wait();
   is_pinging_sets_ = false;
   sets_answered_.notify_all();
 }
 
-// Whatever can take long precedes the freeze: leases expire, connections open, and every set answers.
+// Whatever can take long precedes the freeze: leases expire, connections open, and every set commits.
 Task<Status> DirectoryWidener::freeze_directory(InodeId directory_id) {
   SHOAL_CO_TRY(co_await revoke_entry_leases(directory_id));
   co_await wait_for_all_sets();

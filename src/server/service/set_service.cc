@@ -313,6 +313,7 @@ class ReplicaSetService final : public SetService {
     if (leader_) {
       *response.mutable_leader_time() = leader_->context.deadlines.get_time();
       response.mutable_leader_time()->set_agreed_time(leader_->context.log.get_agreed_time_ns());
+      response.set_commit_state(log_.get_commit_state());
     }
     // A proxy's reply has the owner's clock.
     response.set_clock(std::max(response.clock(), machine_.get_state().get_clock()));
