@@ -37,6 +37,10 @@ constexpr Duration kStandbyRefreshInterval = 30s;
 // reach its new leader over many seconds.
 constexpr Duration kStandbyUseTimeout = 8s;
 constexpr Duration kRefusalLogInterval = 1min;
+// Each candidate may cost new connections, so the delay grows by this with each one, up to kProbeTimeout.
+constexpr Duration kRelaySearchDelayStep = 100ms;
+// Longer than a connection takes to recover from a short outage.
+constexpr Duration kRelayReportDelay = 5s;
 
 }  // namespace
 
@@ -66,8 +70,8 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
     co_await wait_for_leader(set_id, state);
     co_return ErrorCode::kNotLeader;
   }
-  Attempt attempt(loop_, state.leader);
-  const Address& address = attempt.address;
+  Attempt attempt(loop_, {state.leader, state.relay});
+  const Address& address = attempt.route.destination;
   const MonotonicTime send_time = loop_.now();
   if (state.attempts.empty()) {
     state.last_progress = state.last_reply = send_time;
@@ -76,8 +80,8 @@ Task<Status> LeaderLocator::call_leader(SetId set_id, Channel channel, Message r
   attempt.deadline = compute_deadline(send_time, max_duration);
   state.attempts.push_back(attempt);
   if (!state.is_watched) tasks_.spawn(watch_for_silence(set_id, state));
-  transport_.start_call(address, channel, Service::kSet, std::move(request), std::min(timeout, max_duration),
-                        attempt.reply);
+  start_set_call(transport_, attempt.route, channel, std::move(request), std::min(timeout, max_duration),
+                 attempt.reply);
   Result<Message> reply = co_await attempt.reply.get_future();
   if (!reply || &state.attempts.front() == &attempt) state.is_leader_slow = false;
   track_refusal(state, address, reply);
@@ -138,6 +142,13 @@ void LeaderLocator::record_answer(SetState& state, const pb::SetResponse& respon
   state.refusals.clear();
   state.last_answer_time = loop_.now();
   state.first_search_time.reset();
+  state.relay_candidate_count = 0;
+}
+
+bool LeaderLocator::has_search_failed(const SetState& state) const {
+  return state.first_search_time &&
+         loop_.now() - *state.first_search_time >=
+             std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
 }
 
 bool LeaderLocator::is_unreachable(SetId set_id, SetAccess access) {
@@ -145,9 +156,7 @@ bool LeaderLocator::is_unreachable(SetId set_id, SetAccess access) {
   const bool is_stalled = access == SetAccess::kCommit && state.is_log_stalled;
   if (!state.first_search_time && !is_stalled) return false;
   if (loop_.now() - state.last_probe_time >= kMaxProbeInterval) probe_members(set_id, state);
-  return is_stalled ||
-         loop_.now() - state.first_search_time.value_or(loop_.now()) >=
-             std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
+  return is_stalled || has_search_failed(state);
 }
 
 bool LeaderLocator::has_recent_answer(SetId set_id) {
@@ -161,6 +170,16 @@ std::vector<SetId> LeaderLocator::list_answering_sets(Duration max_age) const {
   for (const auto& [set_id, state] : states_) {
     if (state.last_answer_time && loop_.now() - *state.last_answer_time <= max_age) set_ids.push_back(set_id);
   }
+  return set_ids;
+}
+
+std::vector<SetId> LeaderLocator::list_relayed_sets() const {
+  std::vector<SetId> set_ids = list_answering_sets(kMaxProbeInterval + kProbeTimeout);
+  std::erase_if(set_ids, [this](SetId set_id) {
+    const SetState& state = states_.at(set_id);
+    return state.relay.empty() || !state.relay_start_time ||
+           loop_.now() - *state.relay_start_time < kRelayReportDelay;
+  });
   return set_ids;
 }
 
@@ -193,11 +212,12 @@ void LeaderLocator::handle_failure(SetState& state, const Address& address, cons
   }
 }
 
-void LeaderLocator::set_leader(SetState& state, const Address& leader) {
-  state.leader = leader;
+void LeaderLocator::set_leader(SetState& state, const Route& route) {
+  state.leader = route.destination;
+  state.relay = route.relay;
   state.leader_found.notify_all();
   for (const Attempt& attempt : state.attempts) {
-    if (attempt.address != leader) attempt.reply.set_value(ErrorCode::kNotLeader);
+    if (attempt.route != route) attempt.reply.set_value(ErrorCode::kNotLeader);
   }
 }
 
@@ -214,6 +234,7 @@ Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
   for (int round = 1; loop_.now() - state.last_demand < 2 * kLeaderWaitTimeout; ++round) {
     const MonotonicTime round_start = loop_.now();
     probe_members(set_id, state);
+    if (may_use_relays_ && has_search_failed(state)) search_for_relay(set_id, state);
     if (round % kRoundsPerLayoutFetch == 0 || round_start > slow_search_start)
       tasks_.spawn(fetch_layout_once());
     // No member of a removed set will claim to lead it, so the attempts in flight are abandoned here.
@@ -230,17 +251,48 @@ Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
 
 void LeaderLocator::probe_members(SetId set_id, SetState& state) {
   state.last_probe_time = loop_.now();
+  probe_through_relay(set_id, state, {});
+  if (!state.relay.empty()) probe_through_relay(set_id, state, state.relay);
+}
+
+void LeaderLocator::probe_through_relay(SetId set_id, SetState& state, const Address& relay) {
   const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
   if (replica_set == nullptr) return;
   for (const pb::ServerEndpoint& server : replica_set->servers())
-    start_probe(set_id, state, server.address());
+    start_probe(set_id, state, {server.address(), relay});
 }
 
-void LeaderLocator::start_probe(SetId set_id, SetState& state, const Address& address) {
-  if (state.probed_addresses.insert(address).second) tasks_.spawn(probe_server(set_id, state, address));
+// The followers come first, because their leader is known to reach one of them.
+void LeaderLocator::search_for_relay(SetId set_id, SetState& state) {
+  const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
+  if (replica_set == nullptr || loop_.now() < state.next_relay_search_time) return;
+  std::vector<Address> followers;
+  for (const pb::ServerEndpoint& server : replica_set->servers()) {
+    if (server.address() != state.leader) followers.push_back(server.address());
+  }
+  const std::size_t index = state.relay_candidate_count++;
+  state.next_relay_search_time =
+      loop_.now() + std::min<Duration>(kRelaySearchDelayStep * state.relay_candidate_count, kProbeTimeout);
+  probe_through_relay(set_id, state, index < followers.size() ? followers[index] : choose_random_server());
 }
 
-Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Address address, bool is_long_poll) {
+Task<> LeaderLocator::wait_for_direct_link(SetId set_id, SetState& state) {
+  loop_.get_logger().warn("a leader answers only through a relay: set_id={} leader={} relay={}", set_id,
+                          state.leader, state.relay);
+  state.relay_start_time = loop_.now();
+  while (!state.relay.empty() && !layout_.is_removed(set_id)) {
+    co_await sleep_for(loop_, kMaxProbeInterval);
+    probe_members(set_id, state);
+  }
+  state.relay_start_time.reset();
+}
+
+void LeaderLocator::start_probe(SetId set_id, SetState& state, const Route& route) {
+  if (state.probed_routes.emplace(route.destination, route.relay).second)
+    tasks_.spawn(probe_server(set_id, state, route));
+}
+
+Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Route route, bool is_long_poll) {
   pb::SetRequest request;
   request.set_volume_id(layout_.get_volume_id());
   request.set_set_id(set_id);
@@ -250,32 +302,40 @@ Task<Result<pb::SetResponse>> LeaderLocator::send_probe(SetId set_id, Address ad
   const Duration timeout = kProbeTimeout + (is_long_poll ? kLongPollDuration : 0s);
   Message message = encode_message(request);
   message.is_probe = true;
-  const Result<Message> reply =
-      co_await transport_.call(address, Channel::kDefault, Service::kSet, std::move(message), timeout);
-  track_refusal(get_state(set_id), address, reply);
-  if (reply.code() == ErrorCode::kUnavailable) get_state(set_id).last_failure = reply.error().message;
+  const Promise<Result<Message>> promise(loop_);
+  start_set_call(transport_, route, Channel::kDefault, std::move(message), timeout, promise);
+  const Result<Message> reply = co_await promise.get_future();
+  if (route.relay.empty()) {
+    track_refusal(get_state(set_id), route.destination, reply);
+    if (reply.code() == ErrorCode::kUnavailable) get_state(set_id).last_failure = reply.error().message;
+  }
   SHOAL_CO_TRY(reply);
   SHOAL_CO_ASSIGN(pb::SetResponse response, decode_body<pb::SetResponse>(reply->body));
   merge_received_layout(transport_, layout_, response.layout_delta());
   co_return response;
 }
 
-Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Address address) {
+Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Route route) {
   const MonotonicTime send_time = loop_.now();
-  const Result<pb::SetResponse> response = co_await send_probe(set_id, address, /*is_long_poll=*/false);
-  if (response && response->outcome().error_code() == 0) {
+  const Result<pb::SetResponse> response = co_await send_probe(set_id, route, /*is_long_poll=*/false);
+  // A relay must not replace a route that has answered meanwhile.
+  const bool is_usable =
+      response && (route.relay.empty() || route.relay == state.relay || has_search_failed(state));
+  if (is_usable && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
-    state.is_leader_slow = state.leader == address && response->commit_state() != pb::COMMIT_STATE_DELAYED;
+    state.is_leader_slow =
+        state.leader == route.destination && response->commit_state() != pb::COMMIT_STATE_DELAYED;
     record_answer(state, *response);
-    set_leader(state, address);
-  } else if (response && !response->leader_address().empty() &&
+    set_leader(state, route);
+    if (!route.relay.empty() && !state.relay_start_time) tasks_.spawn(wait_for_direct_link(set_id, state));
+  } else if (is_usable && !response->leader_address().empty() &&
              !(state.is_leader_slow && response->leader_address() == state.leader)) {
     // The leader may be a member that this layout no longer lists, or does not list yet.
-    start_probe(set_id, state, response->leader_address());
+    start_probe(set_id, state, {response->leader_address(), route.relay});
     co_await sleep_for(loop_, 1ms);
   }
-  state.probed_addresses.erase(address);
+  state.probed_routes.erase({route.destination, route.relay});
 }
 
 bool LeaderLocator::watch_followers(SetId set_id, SetState& state) {
@@ -291,9 +351,10 @@ bool LeaderLocator::watch_followers(SetId set_id, SetState& state) {
 Task<> LeaderLocator::wait_for_succession(SetId set_id, SetState& state, Address address) {
   const MonotonicTime next_call_time = loop_.now() + kMaxProbeInterval;
   ++state.successor_call_count;
-  const Result<pb::SetResponse> response = co_await send_probe(set_id, address, /*is_long_poll=*/true);
+  const Route route{.destination = address};
+  const Result<pb::SetResponse> response = co_await send_probe(set_id, route, /*is_long_poll=*/true);
   --state.successor_call_count;
-  if (response && response->outcome().error_code() == 0) set_leader(state, address);
+  if (response && response->outcome().error_code() == 0) set_leader(state, route);
   if (response ? response->leader_address() != state.leader : state.successor_call_count == 0)
     state.is_leader_slow = false;
   if (loop_.now() < next_call_time) co_await sleep_for(loop_, next_call_time - loop_.now());
@@ -323,15 +384,20 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = false;
 }
 
+Address LeaderLocator::choose_random_server() {
+  const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
+  const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
+  const auto& servers = std::next(sets.begin(), offset)->second.servers();
+  if (servers.empty()) return {};
+  return servers[static_cast<int>(loop_.generate_random() % servers.size())].address();
+}
+
 Address LeaderLocator::choose_layout_source() {
   const std::size_t fetch_index = layout_fetch_count_++;
   const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
   if (!sets.empty() && poll_seed_addresses_) seed_addresses_ = poll_seed_addresses_();
   if (!sets.empty() && (seed_addresses_.empty() || fetch_index % 4 != 0)) {
-    const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
-    const auto& servers = std::next(sets.begin(), offset)->second.servers();
-    if (!servers.empty())
-      return servers[static_cast<int>(loop_.generate_random() % servers.size())].address();
+    if (Address address = choose_random_server(); !address.empty()) return address;
   }
   if (seed_addresses_.empty()) return {};
   return seed_addresses_[next_seed_index_++ % seed_addresses_.size()];

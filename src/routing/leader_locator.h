@@ -3,6 +3,8 @@
 // instead of probing for themselves, and attempts in flight to the former leader are abandoned.
 // A leader that answers probes but keeps attempts waiting is not probed again, unless its commits are
 // delayed. Its followers are asked instead to answer when they replace it.
+// A server whose search outlasts a failover also searches through other servers. It uses the first relay that
+// reaches the leader, until a leader answers directly.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -15,6 +17,7 @@
 #include "base/runtime/async.h"
 #include "proto/set_service.pb.h"
 #include "protocol/volume_layout.h"
+#include "routing/relay_service.h"
 #include "rpc/transport.h"
 
 namespace shoal {
@@ -43,6 +46,10 @@ class LeaderLocator {
   // From now on, keeps idle connections to all members of the sets in continued use, so that a new leader
   // does not face a handshake from every client at once.
   void enable_standby_connections() { keeps_standby_connections_ = true; }
+  // Requires a server's credential.
+  void enable_relays() { may_use_relays_ = true; }
+  // Returns the sets whose leader has answered only through a relay for several seconds.
+  [[nodiscard]] std::vector<SetId> list_relayed_sets() const;
 
   // Returns ": ERROR" for the set's last connection failure since its leader's last reply, or nothing.
   std::string describe_last_failure(SetId set_id);
@@ -65,15 +72,19 @@ class LeaderLocator {
  private:
   struct Attempt
       : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    Attempt(EventLoop& loop, Address destination) : reply(loop), address(std::move(destination)) {}
+    Attempt(EventLoop& loop, Route leader_route) : reply(loop), route(std::move(leader_route)) {}
     Promise<Result<Message>> reply;
-    Address address;
+    Route route;
     MonotonicTime deadline;
   };
 
   struct SetState {
     explicit SetState(EventLoop& loop) : leader_found(loop) {}
-    Address leader;               // Empty while it is unknown.
+    Address leader;  // Empty while it is unknown.
+    Address relay;   // Empty unless the leader's last answer to a probe came through it.
+    std::optional<MonotonicTime> relay_start_time;  // Present while wait_for_direct_link runs.
+    MonotonicTime next_relay_search_time;
+    std::size_t relay_candidate_count = 0;  // Tried since last_answer_time.
     bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
@@ -90,7 +101,8 @@ class LeaderLocator {
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
-    std::set<Address> probed_addresses;  // Those with a probe in flight.
+    std::set<std::pair<Address, Address>>
+        probed_routes;  // The destination and relay of each probe in flight.
     std::string last_failure;
     std::map<Address, Error> refusals;  // Of the servers whose last call failed with kAccessDenied.
     Notifier leader_found;
@@ -99,20 +111,27 @@ class LeaderLocator {
   SetState& get_state(SetId set_id);
   void record_answer(SetState& state, const pb::SetResponse& response) const;
   void track_refusal(SetState& state, const Address& address, const Result<Message>& reply);
-  static void set_leader(SetState& state, const Address& leader);
+  static void set_leader(SetState& state, const Route& route);
   static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
   Task<> wait_for_leader(SetId set_id, SetState& state);
   void start_search(SetId set_id, SetState& state);
   Task<> search_for_leader(SetId set_id, SetState& state);
   void probe_members(SetId set_id, SetState& state);
-  void start_probe(SetId set_id, SetState& state, const Address& address);
-  Task<> probe_server(SetId set_id, SetState& state, Address address);
-  Task<Result<pb::SetResponse>> send_probe(SetId set_id, Address address, bool is_long_poll);
+  // Probes every member, directly if `relay` is empty.
+  void probe_through_relay(SetId set_id, SetState& state, const Address& relay);
+  [[nodiscard]] bool has_search_failed(const SetState& state) const;
+  void search_for_relay(SetId set_id, SetState& state);
+  Task<> wait_for_direct_link(SetId set_id, SetState& state);
+  void start_probe(SetId set_id, SetState& state, const Route& route);
+  Task<> probe_server(SetId set_id, SetState& state, Route route);
+  Task<Result<pb::SetResponse>> send_probe(SetId set_id, Route route, bool is_long_poll);
   // Returns true if a follower will report the end of the present leader's term.
   bool watch_followers(SetId set_id, SetState& state);
   Task<> wait_for_succession(SetId set_id, SetState& state, Address address);
   Task<> watch_for_silence(SetId set_id, SetState& state);
   void refresh_standby_connections(SetId set_id, SetState& state);
+  // The result is empty if the chosen set has been removed.
+  Address choose_random_server();
   Address choose_layout_source();
 
   Transport& transport_;
@@ -125,6 +144,7 @@ class LeaderLocator {
   MonotonicTime next_refusal_log_time_;
   std::size_t next_seed_index_;
   bool keeps_standby_connections_ = false;
+  bool may_use_relays_ = false;
   std::map<SetId, SetState> states_;
   TaskScope tasks_;
 };

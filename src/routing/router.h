@@ -126,6 +126,8 @@ class Router {
   // Servers count the calls that start from now on towards this user.
   void set_caller_uid(std::uint32_t uid) { caller_uid_ = uid; }
   void enable_standby_connections() { locator_.enable_standby_connections(); }
+  void enable_relays() { locator_.enable_relays(); }
+  [[nodiscard]] std::vector<SetId> list_relayed_sets() const { return locator_.list_relayed_sets(); }
 
   [[nodiscard]] const RouterOptions& get_options() const { return options_; }
   [[nodiscard]] Duration get_request_timeout() const { return options_.request_timeout; }

@@ -33,6 +33,7 @@ enum class Service : std::uint8_t {
   kLayout = 6,            // Layout requests to any storage server.
   kCredentialNotice = 7,  // The transport sends and consumes these itself.
   kRevocation = 12,       // Requests to any server about revoked credentials.
+  kRelay = 13,            // A storage server's request for kSet, which another storage server forwards.
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.

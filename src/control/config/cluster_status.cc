@@ -1,5 +1,7 @@
 #include "control/config/cluster_status.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <set>
 
@@ -256,6 +258,20 @@ void add_relay_warning(const ServerMonitor& monitor, pb::ClusterStatus& status) 
                   names.front(), names.size()));
 }
 
+void add_link_warnings(const ServerMonitor& monitor, pb::ClusterStatus& status) {
+  for (const auto& [name, report] : monitor.get_reports()) {
+    if (monitor.find_heartbeat(name) == nullptr) continue;
+    std::vector<std::string_view> leader_names;
+    for (const SetId set_id : report.heartbeat.relayed_set_ids()) {
+      if (const pb::Heartbeat* leader = monitor.find_leader(set_id))
+        leader_names.emplace_back(leader->server().name());
+    }
+    if (leader_names.empty()) continue;
+    status.add_warnings(fmt::format("server {} reaches {} only through other servers; check the network",
+                                    name, fmt::join(leader_names, ", ")));
+  }
+}
+
 bool has_owner_with_health(const pb::ClusterStatus& status, pb::SetStatus::Health health) {
   return std::ranges::any_of(status.sets(), [&](const pb::SetStatus& set) {
     return set.slot_count() > 0 && set.health() == health;
@@ -280,6 +296,7 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
   add_index_warnings(monitor, status);
   add_relay_warning(monitor, status);
+  add_link_warnings(monitor, status);
   if (!configuration.has_volume()) return status;
 
   status.set_layout_version(configuration.get_layout().get_version());

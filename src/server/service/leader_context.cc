@@ -30,7 +30,9 @@ LeaderContext::LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated
       log(replicated_log),
       layout(volume_layout),
       router(transport, volume_layout, {.request_timeout = kPeerRequestTimeout}),
-      command_applied(loop) {}
+      command_applied(loop) {
+  router.enable_relays();
+}
 
 bool LeaderContext::is_ownership_verified() {
   if (verified_revival_version >= log.get_revival_version()) return true;

@@ -122,6 +122,7 @@ class ReplicaSetService final : public SetService {
         .revival_count = count_revivals(machine_.get_state().get_counters(), layout_),
         .stale_layout_count = stale_layout_count_,
         .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
+    if (leader_) statistics.relayed_set_ids = leader_->context.router.list_relayed_sets();
     for (const auto& [field_number, count] : request_counts_) {
       const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(field_number);
       statistics.request_counts[field->name()] = count;

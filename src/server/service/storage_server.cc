@@ -5,6 +5,7 @@
 #include "control/node/server_identity.h"
 #include "routing/layout_merge.h"
 #include "routing/layout_service.h"
+#include "routing/relay_service.h"
 #include "server/service/local_state_file.h"
 #include "server/service/storage_node.h"
 
@@ -180,6 +181,7 @@ class RunningStorageServer final : public StorageServer {
   bool is_stopping_ = false;
   LocalStateFile state_file_;
   LayoutService layout_service_;
+  RelayService relay_service_{transport_, layout_};
   std::optional<StorageNode> node_;  // Absent while the data directory is being erased.
   TaskScope tasks_;                  // Holds become_spare only.
 };
