@@ -212,14 +212,13 @@ Task<Result<std::uint64_t>> DirectoryWidener::copy_share(InodeId directory_id, s
 // All directories share the rounds, since a member that is down holds back any number of them.
 Task<> DirectoryWidener::run_replication_checks() {
   pb::SetRequest request;
-  request.mutable_check_replication();
   while (!replication_waiters_.empty()) {
     const std::vector<Promise<bool>> waiters = std::exchange(replication_waiters_, {});
-    const bool is_replicated = static_cast<bool>(co_await context_.router.call_owners(kAllSlots, request));
-    if (!is_replicated)
+    request.set_check_replication(context_.loop.generate_random());
+    while (!co_await context_.router.call_owners(kAllSlots, request))
       co_await sleep_for(context_.loop,
                          std::ssize(context_.layout.get_sets()) * kReplicationRetryDelayPerSet);
-    for (const Promise<bool>& waiter : waiters) waiter.set_value(is_replicated);
+    for (const Promise<bool>& waiter : waiters) waiter.set_value(true);
   }
   is_checking_replication_ = false;
 }
@@ -231,8 +230,8 @@ Task<> DirectoryWidener::wait_until_replicated() {
     const std::uint64_t incarnation_version = context_.state.get_incarnation().version();
     Future<bool> result = replication_waiters_.emplace_back(context_.loop).get_future();
     if (!std::exchange(is_checking_replication_, true)) tasks_.spawn(run_replication_checks());
-    const bool is_replicated = co_await std::move(result);
-    if (is_replicated && incarnation_version == context_.state.get_incarnation().version()) co_return;
+    co_await std::move(result);
+    if (incarnation_version == context_.state.get_incarnation().version()) co_return;
   }
 }
 

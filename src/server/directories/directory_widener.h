@@ -82,7 +82,7 @@ class DirectoryWidener {
   absl::btree_map<InodeId, std::uint64_t> active_widenings_;
   bool is_pinging_sets_ = false;
   Notifier sets_answered_;
-  std::vector<Promise<bool>> replication_waiters_;  // For the next round of check_replication requests.
+  std::vector<Promise<bool>> replication_waiters_;  // For the next id of check_replication.
   bool is_checking_replication_ = false;
   // For the widenings that have not yet frozen their directories, when wait_for_freeze times out.
   absl::btree_map<InodeId, MonotonicTime> freeze_deadlines_;

@@ -2,16 +2,17 @@
 
 namespace shoal {
 
-Task<Status> wait_for_full_replication(const LeaderContext& context) {
+Task<Status> ReplicationChecker::wait_for_all_voters(CheckId check_id) {
   constexpr Duration kReplicationTimeout = 1s;
-  const std::uint64_t commit_index = context.log.get_commit_index();
-  const MonotonicTime deadline = context.loop.now() + kReplicationTimeout;
-  Backoff backoff(context.loop, 1ms, 200ms);
-  while (context.log.get_fully_replicated_index() < commit_index) {
-    if (context.loop.now() >= deadline) {
+  if (commit_indexes_.find(check_id) == nullptr) commit_indexes_[check_id] = context_.log.get_commit_index();
+  const std::uint64_t commit_index = commit_indexes_[check_id];
+  const MonotonicTime deadline = context_.loop.now() + kReplicationTimeout;
+  Backoff backoff(context_.loop, 1ms, 200ms);
+  while (context_.log.get_fully_replicated_index() < commit_index) {
+    if (context_.loop.now() >= deadline) {
       co_return make_error(ErrorCode::kWouldBlock,
                            "a member of set {} lacks committed changes. Restart or replace it",
-                           context.state.get_set_id());
+                           context_.state.get_set_id());
     }
     co_await backoff.wait();
   }

@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "server/admission/field_validation.h"
-#include "server/migration/full_replication.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 
@@ -55,7 +54,8 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (!batch.is_handed_off()) co_return {};
   leader.context.source_contacts[batch.move().source_set_id()] = {SlotSet(batch.move().slots()), received_at};
   // After a successful reply the source removes its copy, and cannot send it again to a revived set.
-  co_return co_await wait_for_full_replication(leader.context);
+  const ReplicationChecker::CheckId check_id(batch.move().source_set_id(), batch.move().epoch());
+  co_return co_await leader.replication_checker.wait_for_all_voters(check_id);
 }
 
 void classify_space(const pb::SetRequest& request, const SpaceContext& /*context*/, SpaceCost& cost) {

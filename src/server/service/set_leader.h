@@ -24,6 +24,7 @@
 #include "server/locks/lock_expirer.h"
 #include "server/locks/lock_holder_poller.h"
 #include "server/locks/lock_queues.h"
+#include "server/migration/full_replication.h"
 #include "server/migration/move_sender.h"
 #include "server/service/client_manager.h"
 #include "server/service/leader_context.h"
@@ -84,6 +85,7 @@ class SetLeader {
   MutationMix mutation_mix;
   LockQueues lock_queues;
   LockHolderPoller lock_holders;
+  ReplicationChecker replication_checker{context};
   MoveSender move_sender;
 };
 
