@@ -1,6 +1,7 @@
 #include "protocol/volume_layout.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace shoal {
@@ -16,6 +17,16 @@ std::vector<SetId> VolumeLayout::list_current_sets() const {
     if (!replica_set.servers().empty()) set_ids.push_back(set_id);
   }
   return set_ids;
+}
+
+std::vector<SetId> VolumeLayout::list_share_holders() const {
+  std::set<SetId> owner_ids;
+  bool has_redirect = false;
+  slot_map_.visit(kAllSlots, [&](Interval /*slots*/, const SlotOwner& owner) {
+    owner_ids.insert(owner.set_id);
+    has_redirect |= owner.version == 0;
+  });
+  return has_redirect ? list_current_sets() : std::vector(owner_ids.begin(), owner_ids.end());
 }
 
 bool VolumeLayout::is_removed(SetId set_id) const {

@@ -53,6 +53,12 @@ class VolumeLayout {
   [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
   // Without removed sets, in ascending order.
   [[nodiscard]] std::vector<SetId> list_current_sets() const;
+  // Returns the sets that can hold a share of a wide directory, or a change of it that its home lacks, in
+  // ascending order. The result holds only for the moments at which each slot's owner confirms this layout.
+  // A set passes its changes on before the move of its last slot is recorded. So these are the owners of
+  // slots, unless a handoff is unrecorded. A redirect does not name its source, so they are then all current
+  // sets.
+  [[nodiscard]] std::vector<SetId> list_share_holders() const;
   [[nodiscard]] bool is_removed(SetId set_id) const;
   // True if the configuration has recorded the end of `move`, or of a later move of its slots.
   [[nodiscard]] bool has_recorded(const pb::Move& move) const;

@@ -7,17 +7,42 @@ constexpr Duration kPollPeriod = 50ms;
 // A loop over a backlog of failing work must not occupy the event loop.
 constexpr Duration kMinFailureDelay = 10ms;
 
+using Condition = std::function<bool()>;
+
 bool is_unreachable(Router& router, const SlotOwner& owner, SetAccess access) {
   return router.is_unreachable(owner.set_id, access) || router.is_handoff_stalled(owner);
 }
 
 Task<> forward_result(Task<Status> task, Promise<Status> result) { result.set_value(co_await task); }
 
-Task<> fail_when_unreachable(Router& router, const SlotSet& slots, SetAccess access, Promise<Status> result) {
+Task<> fail_when_true(EventLoop& loop, const Condition& condition, Promise<Status> result) {
   do {
-    co_await sleep_for(router.get_loop(), kPollPeriod);
-  } while (!has_unreachable_owner(router, slots, access));
+    co_await sleep_for(loop, kPollPeriod);
+  } while (!condition());
   result.set_value(ErrorCode::kUnavailable);
+}
+
+Task<Status> run_unless_cancelled(EventLoop& loop, Condition must_cancel, Task<Status> task) {
+  if (must_cancel()) {
+    co_await sleep_for(loop, kMinFailureDelay);
+    co_return ErrorCode::kUnavailable;
+  }
+  const Promise<Status> result(loop);
+  TaskScope tasks;
+  tasks.spawn(fail_when_true(loop, must_cancel, result));
+  tasks.spawn(forward_result(std::move(task), result));
+  co_return co_await result.get_future();
+}
+
+Task<SetReply> call_unless_cancelled(EventLoop& loop, Condition must_cancel, Task<SetReply> call) {
+  SetReply reply;
+  const auto store_reply = [&]() -> Task<Status> {
+    reply = co_await call;
+    co_return {};
+  };
+  const Status status = co_await run_unless_cancelled(loop, std::move(must_cancel), store_reply());
+  if (!status) co_return make_reply(status);
+  co_return reply;
 }
 
 }  // namespace
@@ -35,26 +60,22 @@ bool has_unreachable_owner(Router& router, const SlotSet& slots, SetAccess acces
 }
 
 Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task, SetAccess access) {
-  if (has_unreachable_owner(router, slots, access)) {
-    co_await sleep_for(router.get_loop(), kMinFailureDelay);
-    co_return ErrorCode::kUnavailable;
-  }
-  const Promise<Status> result(router.get_loop());
-  TaskScope tasks;
-  tasks.spawn(fail_when_unreachable(router, slots, access, result));
-  tasks.spawn(forward_result(std::move(task), result));
-  co_return co_await result.get_future();
+  return run_unless_cancelled(
+      router.get_loop(),
+      [&router, slots = std::move(slots), access] { return has_unreachable_owner(router, slots, access); },
+      std::move(task));
 }
 
 Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest request) {
-  SetReply reply;
-  const auto call_slot = [&]() -> Task<Status> {
-    reply = co_await router.call_slot(slot, std::move(request));
-    co_return {};
-  };
-  const Status status = co_await run_while_reachable(router, SlotSet(Interval{slot, slot + 1}), call_slot());
-  if (!status) co_return make_reply(status);
-  co_return reply;
+  return call_unless_cancelled(
+      router.get_loop(), [&router, slot] { return has_unreachable_owner(router, slot, SetAccess::kRead); },
+      router.call_slot(slot, std::move(request)));
+}
+
+Task<SetReply> call_set_while_reachable(Router& router, SetId set_id, pb::SetRequest request) {
+  return call_unless_cancelled(
+      router.get_loop(), [&router, set_id] { return router.is_unreachable(set_id); },
+      router.call_set(set_id, std::move(request)));
 }
 
 Task<Status> wait_until_reachable(Router& router, Slot slot) {

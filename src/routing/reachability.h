@@ -22,6 +22,9 @@ Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Result<T>> 
 // Router::call_slot under run_while_reachable, for a read.
 Task<SetReply> call_while_reachable(Router& router, Slot slot, pb::SetRequest request);
 
+// As call_while_reachable, for Router::call_set.
+Task<SetReply> call_set_while_reachable(Router& router, SetId set_id, pb::SetRequest request);
+
 // Returns once the owner of `slot` can commit. Sends a request only if it has not answered recently. Fails
 // after the request timeout.
 Task<Status> wait_until_reachable(Router& router, Slot slot);

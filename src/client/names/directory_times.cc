@@ -5,25 +5,18 @@
 #include "client/client.h"
 #include "client/session.h"
 #include "protocol/inode_version.h"
+#include "routing/share_holders.h"
 
 namespace shoal {
 namespace {
 
-// Raises every set's clock to `min_clock`, and records its last change in `session`. Returns the least clock.
+// Raises every share holder's clock to `min_clock`, and records its last change in `session`. Returns the
+// least clock.
 Task<Result<Timestamp>> poll_sets(Session& session, InodeId directory_id, Timestamp min_clock) {
   pb::SetRequest request;
   request.mutable_get_directory_time()->set_directory_id(directory_id);
   request.mutable_get_directory_time()->set_timestamp(min_clock);
-  SHOAL_CO_ASSIGN(std::vector<SetReply> replies, co_await session.router.call_owners(kAllSlots, request));
-  // A set keeps its record when its slots move.
-  const std::map<SetId, SlotSet> owners = session.layout.get_slot_map().group_by_owner(kAllSlots);
-  for (const SetId set_id : session.layout.list_current_sets()) {
-    if (owners.contains(set_id)) continue;
-    SetReply reply = co_await session.router.call_set(set_id, request);
-    if (reply.get_code() == ErrorCode::kNotFound) continue;  // It has reported to the home, and was removed.
-    SHOAL_CO_TRY(reply.get_status());
-    replies.push_back(std::move(reply));
-  }
+  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies, co_await call_share_holders(session.router, request));
   Timestamp least_clock = UINT64_MAX;
   for (const SetReply& reply : replies) {
     session.record_wide_directory(directory_id, reply.response.outcome().decision());
