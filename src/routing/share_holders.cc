@@ -9,10 +9,11 @@ namespace {
 Task<Result<std::vector<SetReply>>> run_round(Router& router, const pb::SetRequest& request) {
   const VolumeLayout& layout = router.get_layout();
   const std::uint64_t layout_version = layout.get_version();
+  const std::vector<SetId> set_ids = layout.list_current_sets();
   SHOAL_CO_ASSIGN(std::vector<SetReply> replies, co_await router.call_owners(kAllSlots, request));
   const std::vector<SetId> holder_ids = layout.list_share_holders();
   // An omitted set may have passed its changes to an owner that had already answered.
-  if (layout.get_version() != layout_version && holder_ids != layout.list_current_sets())
+  if (layout.get_version() != layout_version && holder_ids != set_ids)
     co_return ErrorCode::kUnavailable;
   const std::map<SetId, SlotSet> owners = layout.get_slot_map().group_by_owner(kAllSlots);
   for (const SetId set_id : holder_ids) {

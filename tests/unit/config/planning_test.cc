@@ -434,6 +434,33 @@ TEST_F(PlanningTest, HealthRequiresThatMembersAcknowledgeEntries) {
   EXPECT_EQ(report_progress(100, 100), pb::SetStatus::HEALTHY);
 }
 
+TEST_F(PlanningTest, MemberThatStoresNoCommittedEntriesIsReplaced) {
+  start_server("spare", "b");
+  create_one_set();
+  const auto is_member_after = [this](Duration delay) {
+    run_controller(delay);
+    return get_member_names(1).contains("b1");
+  };
+  pb::ReplicaStatus& leader = *heartbeats_.at("a1").mutable_replica();
+  leader.set_last_index(100);
+  leader.mutable_members(0)->set_match_index(100);
+  run_controller();
+  EXPECT_TRUE(is_member_after(kReplacementDelay)) << "the set commits nothing";
+
+  leader.set_commit_index(100);
+  leader.mutable_members(2)->set_match_index(100);
+  leader.mutable_members(1)->set_match_index(10);
+  EXPECT_TRUE(is_member_after(kReplacementDelay)) << "the member has stored entries";
+  heartbeats_.at("b1").mutable_replica()->set_rebuilt_bytes(1);
+  run_controller();
+  EXPECT_TRUE(is_member_after(kReplacementDelay)) << "the member's rebuild has advanced";
+  heartbeats_.at("b1").mutable_high_water_mark()->set_boot_count(2);
+  run_controller();
+  EXPECT_TRUE(is_member_after(kReplacementDelay)) << "the member has restarted";
+  EXPECT_TRUE(is_member_after(kReplacementDelay - 1s));
+  EXPECT_FALSE(is_member_after(1s));
+}
+
 TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
   create_one_set();
   EXPECT_THAT(remove_server("b1").error().message, HasSubstr("no live spare"));

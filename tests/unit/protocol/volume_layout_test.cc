@@ -71,5 +71,24 @@ TEST(VolumeLayout, RevivalDropsRedirectsUntilTheSourceRepeatsThem) {
   EXPECT_EQ(get_owner_id(), 2U);
 }
 
+TEST(VolumeLayout, SetWithoutSlotsHoldsSharesOnlyWhileAHandoffIsUnrecorded) {
+  VolumeLayout layout;
+  const auto assign_slots = [&layout](SlotOwner owner) {
+    pb::LayoutDelta delta;
+    *delta.add_assignments() = make_assignment({0, kSlotCount}, owner);
+    layout.merge(delta);
+    return layout.list_share_holders();
+  };
+  for (const SetId set_id : {1, 2, 3}) {
+    pb::ReplicaSet replica_set;
+    replica_set.set_id(set_id);
+    replica_set.add_servers();
+    layout.merge_set(replica_set);
+  }
+  EXPECT_EQ(assign_slots({.set_id = 1, .epoch = 1, .version = 1}), std::vector<SetId>{1});
+  EXPECT_EQ(assign_slots({.set_id = 2, .epoch = 2}), (std::vector<SetId>{1, 2, 3}));
+  EXPECT_EQ(assign_slots({.set_id = 2, .epoch = 2, .version = 3}), std::vector<SetId>{2});
+}
+
 }  // namespace
 }  // namespace shoal
