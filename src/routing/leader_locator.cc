@@ -234,7 +234,6 @@ Task<> LeaderLocator::search_for_leader(SetId set_id, SetState& state) {
   for (int round = 1; loop_.now() - state.last_demand < 2 * kLeaderWaitTimeout; ++round) {
     const MonotonicTime round_start = loop_.now();
     probe_members(set_id, state);
-    if (may_use_relays_ && has_search_failed(state)) search_for_relay(set_id, state);
     if (round % kRoundsPerLayoutFetch == 0 || round_start > slow_search_start)
       tasks_.spawn(fetch_layout_once());
     // No member of a removed set will claim to lead it, so the attempts in flight are abandoned here.
@@ -253,6 +252,7 @@ void LeaderLocator::probe_members(SetId set_id, SetState& state) {
   state.last_probe_time = loop_.now();
   probe_through_relay(set_id, state, {});
   if (!state.relay.empty()) probe_through_relay(set_id, state, state.relay);
+  if (may_use_relays_ && has_search_failed(state)) search_for_relay(set_id, state);
 }
 
 void LeaderLocator::probe_through_relay(SetId set_id, SetState& state, const Address& relay) {
@@ -324,8 +324,10 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Route route) {
   if (is_usable && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
-    state.is_leader_slow =
-        state.leader == route.destination && response->commit_state() != pb::COMMIT_STATE_DELAYED;
+    // An answer soon after the attempt's start may precede a stall of its commit.
+    state.is_leader_slow = state.leader == route.destination &&
+                           state.last_progress - state.last_reply >= kSilenceLimit &&
+                           response->commit_state() != pb::COMMIT_STATE_DELAYED;
     record_answer(state, *response);
     set_leader(state, route);
     if (!route.relay.empty() && !state.relay_start_time) tasks_.spawn(wait_for_direct_link(set_id, state));

@@ -13,8 +13,7 @@ Task<Result<std::vector<SetReply>>> run_round(Router& router, const pb::SetReque
   SHOAL_CO_ASSIGN(std::vector<SetReply> replies, co_await router.call_owners(kAllSlots, request));
   const std::vector<SetId> holder_ids = layout.list_share_holders();
   // An omitted set may have passed its changes to an owner that had already answered.
-  if (layout.get_version() != layout_version && holder_ids != set_ids)
-    co_return ErrorCode::kUnavailable;
+  if (layout.get_version() != layout_version && holder_ids != set_ids) co_return ErrorCode::kUnavailable;
   const std::map<SetId, SlotSet> owners = layout.get_slot_map().group_by_owner(kAllSlots);
   for (const SetId set_id : holder_ids) {
     if (owners.contains(set_id)) continue;

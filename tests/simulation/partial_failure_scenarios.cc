@@ -56,8 +56,8 @@ std::int64_t fetch_modification_time(Simulation& simulation, Client& client, Ino
 void run_link_between_leaders(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 3, 0));
   Cluster& cluster = test_bed.get_cluster();
-  const std::array directory_ids{test_bed.create_directory_on_set(1).second,
-                                 test_bed.create_directory_on_set(2).second};
+  const std::array directory_ids{create_unrecorded_directory_on_set(test_bed, 1),
+                                 create_unrecorded_directory_on_set(test_bed, 2)};
   InodeId file_id = 0;
   do {
     file_id = test_bed.create_unrecorded_file();
@@ -73,7 +73,8 @@ void run_link_between_leaders(Simulation& simulation) {
   }
   for (const SetId set_id : {1, 2}) {
     expect_duration_below(simulation, is_single_link ? 1s : 15s, "the first create", [&] {
-      test_bed.create_file(test_bed.find_name_on_set(directory_ids.at(2 - set_id), set_id));
+      const Location location = test_bed.find_name_on_set(directory_ids.at(2 - set_id), set_id);
+      expect_value(simulation.run_task(test_bed.get_client().create(location, {})), "create");
     });
   }
   expect_duration_below(simulation, 200ms, "a relayed append", [&] {
