@@ -42,7 +42,7 @@ class CommitMeter {
     MonotonicTime start_time;
   };
 
-  // Below the silence after which a client first probes the leader.
+  // Below the first timeout of a widening, so that its second attempt waits.
   static constexpr Duration kDelayThreshold = 100ms;
   static constexpr Duration kMinStallThreshold = 300ms;
   static constexpr Duration kMaxStallThreshold = 10s;

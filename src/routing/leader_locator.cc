@@ -151,9 +151,20 @@ bool LeaderLocator::has_search_failed(const SetState& state) const {
              std::max(kUnreachableSearchDuration, kSilenceLimitInRoundTrips * state.round_trip_time);
 }
 
+MonotonicTime LeaderLocator::get_silence_deadline(const SetState& state) {
+  const Duration probe_interval = std::min(state.last_progress - state.last_reply, kMaxProbeInterval);
+  return state.last_progress +
+         std::clamp(std::max(kSilenceLimitInRoundTrips * state.round_trip_time, probe_interval),
+                    kSilenceLimit, kProbeTimeout);
+}
+
 bool LeaderLocator::is_unreachable(SetId set_id, SetAccess access) {
   SetState& state = get_state(set_id);
   const bool is_stalled = access == SetAccess::kCommit && state.is_log_stalled;
+  // The log of a slow leader may have stalled since its last answer.
+  if (access == SetAccess::kCommit && state.is_leader_slow && !state.attempts.empty() &&
+      !state.leader.empty() && loop_.now() >= get_silence_deadline(state))
+    start_probe(set_id, state, {state.leader, state.relay});
   if (!state.first_search_time && !is_stalled) return false;
   if (loop_.now() - state.last_probe_time >= kMaxProbeInterval) probe_members(set_id, state);
   return is_stalled || has_search_failed(state);
@@ -262,18 +273,25 @@ void LeaderLocator::probe_through_relay(SetId set_id, SetState& state, const Add
     start_probe(set_id, state, {server.address(), relay});
 }
 
-// The followers come first, because their leader is known to reach one of them.
+// Tries all servers in turn. The followers come first, because their leader is known to reach one of them.
 void LeaderLocator::search_for_relay(SetId set_id, SetState& state) {
-  const pb::ReplicaSet* replica_set = layout_.find_set(set_id);
-  if (replica_set == nullptr || loop_.now() < state.next_relay_search_time) return;
-  std::vector<Address> followers;
-  for (const pb::ServerEndpoint& server : replica_set->servers()) {
-    if (server.address() != state.leader) followers.push_back(server.address());
+  if (loop_.now() < state.next_relay_search_time) return;
+  std::vector<const Address*> candidates;
+  std::vector<const Address*> other_servers;
+  for (const auto& [id, replica_set] : layout_.get_sets()) {
+    for (const pb::ServerEndpoint& server : replica_set.servers()) {
+      if (server.address() != state.leader)
+        (id == set_id ? candidates : other_servers).push_back(&server.address());
+    }
   }
-  const std::size_t index = state.relay_candidate_count++;
+  // The seed index is random.
+  for (std::size_t index = 0; index < other_servers.size(); ++index)
+    candidates.push_back(other_servers[(next_seed_index_ + index) % other_servers.size()]);
+  if (candidates.empty()) return;
+  const Address& relay = *candidates[state.relay_candidate_count++ % candidates.size()];
   state.next_relay_search_time =
       loop_.now() + std::min<Duration>(kRelaySearchDelayStep * state.relay_candidate_count, kProbeTimeout);
-  probe_through_relay(set_id, state, index < followers.size() ? followers[index] : choose_random_server());
+  probe_through_relay(set_id, state, relay);
 }
 
 Task<> LeaderLocator::wait_for_direct_link(SetId set_id, SetState& state) {
@@ -324,10 +342,7 @@ Task<> LeaderLocator::probe_server(SetId set_id, SetState& state, Route route) {
   if (is_usable && response->outcome().error_code() == 0) {
     state.last_progress = loop_.now();
     state.round_trip_time = state.last_progress - send_time;
-    // An answer soon after the attempt's start may precede a stall of its commit.
-    state.is_leader_slow = state.leader == route.destination &&
-                           state.last_progress - state.last_reply >= kSilenceLimit &&
-                           response->commit_state() != pb::COMMIT_STATE_DELAYED;
+    state.is_leader_slow = state.leader == route.destination;
     record_answer(state, *response);
     set_leader(state, route);
     if (!route.relay.empty() && !state.relay_start_time) tasks_.spawn(wait_for_direct_link(set_id, state));
@@ -370,11 +385,7 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
     for (const Attempt& attempt : state.attempts) {
       if (time >= attempt.deadline) attempt.reply.set_value(ErrorCode::kTimeout);
     }
-    const Duration probe_interval = std::min(state.last_progress - state.last_reply, kMaxProbeInterval);
-    MonotonicTime check_time =
-        state.last_progress +
-        std::clamp(std::max(kSilenceLimitInRoundTrips * state.round_trip_time, probe_interval), kSilenceLimit,
-                   kProbeTimeout);
+    MonotonicTime check_time = get_silence_deadline(state);
     if (time >= check_time) {
       const bool needs_search = !state.is_leader_slow || !watch_followers(set_id, state);
       if (needs_search) start_search(set_id, state);
@@ -386,20 +397,15 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
   state.is_watched = false;
 }
 
-Address LeaderLocator::choose_random_server() {
-  const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
-  const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
-  const auto& servers = std::next(sets.begin(), offset)->second.servers();
-  if (servers.empty()) return {};
-  return servers[static_cast<int>(loop_.generate_random() % servers.size())].address();
-}
-
 Address LeaderLocator::choose_layout_source() {
   const std::size_t fetch_index = layout_fetch_count_++;
   const std::map<SetId, pb::ReplicaSet>& sets = layout_.get_sets();
   if (!sets.empty() && poll_seed_addresses_) seed_addresses_ = poll_seed_addresses_();
   if (!sets.empty() && (seed_addresses_.empty() || fetch_index % 4 != 0)) {
-    if (Address address = choose_random_server(); !address.empty()) return address;
+    const auto offset = static_cast<std::ptrdiff_t>(loop_.generate_random() % sets.size());
+    const auto& servers = std::next(sets.begin(), offset)->second.servers();
+    if (!servers.empty())
+      return servers[static_cast<int>(loop_.generate_random() % servers.size())].address();
   }
   if (seed_addresses_.empty()) return {};
   return seed_addresses_[next_seed_index_++ % seed_addresses_.size()];

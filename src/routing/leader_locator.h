@@ -1,10 +1,10 @@
 // Tracks the leader of each replica set and delivers single attempts to it.
 // When a leader fails or is silent, one search per set finds the next; attempts wait for that search
 // instead of probing for themselves, and attempts in flight to the former leader are abandoned.
-// A leader that answers probes but keeps attempts waiting is not probed again, unless its commits are
-// delayed. Its followers are asked instead to answer when they replace it.
-// A server whose search outlasts a failover also searches through other servers. It uses the first relay that
-// reaches the leader, until a leader answers directly.
+// A leader that answers probes but keeps attempts waiting is not probed again, unless a caller polls it for a
+// stalled log. Its followers are asked instead to answer when they replace it. A server whose search outlasts
+// a failover also searches through other servers. It uses the first relay that reaches the leader, until a
+// leader answers directly.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -119,6 +119,7 @@ class LeaderLocator {
   void probe_members(SetId set_id, SetState& state);
   // Probes every member, directly if `relay` is empty.
   void probe_through_relay(SetId set_id, SetState& state, const Address& relay);
+  static MonotonicTime get_silence_deadline(const SetState& state);
   [[nodiscard]] bool has_search_failed(const SetState& state) const;
   void search_for_relay(SetId set_id, SetState& state);
   Task<> wait_for_direct_link(SetId set_id, SetState& state);

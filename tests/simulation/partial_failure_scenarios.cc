@@ -72,7 +72,7 @@ void run_link_between_leaders(Simulation& simulation) {
     simulation.get_network().block_link(node->get_address(), address);
   }
   for (const SetId set_id : {1, 2}) {
-    expect_duration_below(simulation, is_single_link ? 1s : 15s, "the first create", [&] {
+    expect_duration_below(simulation, is_single_link ? 1s : 10s, "the first create", [&] {
       const Location location = test_bed.find_name_on_set(directory_ids.at(2 - set_id), set_id);
       expect_value(simulation.run_task(test_bed.get_client().create(location, {})), "create");
     });
