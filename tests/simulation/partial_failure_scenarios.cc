@@ -107,6 +107,7 @@ void run_commit_stall(Simulation& simulation) {
     }
   });
   for (Node* node : followers) set_disk_latency(*node, 1ms);
+  simulation.run_for(2min);  // The queued disk jobs keep their latency.
   expect_within(simulation, 2min, "the widening after the stall", [&] {
     return expect_value(simulation.run_task(client.get_attributes(parent_id)), "getattr").is_wide;
   });
