@@ -2,9 +2,10 @@
 // When a leader fails or is silent, one search per set finds the next; attempts wait for that search
 // instead of probing for themselves, and attempts in flight to the former leader are abandoned.
 // A leader that answers probes but keeps attempts waiting is not probed again, unless a caller polls it for a
-// stalled log. Its followers are asked instead to answer when they replace it. A server whose search outlasts
-// a failover also searches through other servers. It uses the first relay that reaches the leader, until a
-// leader answers directly.
+// stalled log. Its followers are asked instead to answer when they replace it.
+//
+// A server whose search outlasts a failover also searches through other servers. It uses the first relay that
+// reaches the leader, until a leader answers directly.
 #pragma once
 
 #include <boost/intrusive/list.hpp>
@@ -131,8 +132,6 @@ class LeaderLocator {
   Task<> wait_for_succession(SetId set_id, SetState& state, Address address);
   Task<> watch_for_silence(SetId set_id, SetState& state);
   void refresh_standby_connections(SetId set_id, SetState& state);
-  // The result is empty if the chosen set has been removed.
-  Address choose_random_server();
   Address choose_layout_source();
 
   Transport& transport_;

@@ -8,7 +8,7 @@ namespace shoal {
 
 class ReplicationChecker {
  public:
-  // Equal in all attempts of one check: an id of the sender or its choice, and the epoch of the slots.
+  // Equal in all attempts of one check: a move's source or a random number, and the epoch of the slots.
   using CheckId = std::pair<std::uint64_t, std::uint64_t>;
 
   explicit ReplicationChecker(const LeaderContext& context) : context_(context) {}
