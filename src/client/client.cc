@@ -24,6 +24,7 @@ Task<> Client::disconnect(Duration timeout) {
   EventLoop& loop = session_->get_loop();
   const MonotonicTime deadline = loop.now() + timeout;
   session_->start_cleanup(session_->leases.release_leases());
+  session_->start_cleanup(session_->renewer.flush_releases());
   co_await session_->announce_end();
   while (session_->has_pending_cleanup() && loop.now() < deadline) co_await sleep_for(loop, 10ms);
 }

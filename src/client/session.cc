@@ -27,7 +27,8 @@ Session::Session(Transport& transport, RouterOptions options)
     : id(transport.get_loop().generate_random()),
       router(transport, layout, std::move(options)),
       replicas(transport, router),
-      leases(router, id),
+      renewer(transport, router, id),
+      leases(router, renewer, id),
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
       hints_(kHintCacheSize),
@@ -42,14 +43,15 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
                                     unprivileged_writes.contains(find_written_inode(request)));
   if (const auto lease = page_leases.find(find_written_inode(request)); lease != page_leases.end())
     request.set_page_lease_id(lease->second.lock()->get_id());
-  watches.add_interest(request);
+  const FileWatches::Interest interest = watches.add_interest(request);
+  renewer.attach_releases(slot, request);
   const MonotonicTime send_time = get_loop().now();
   ShortLeaseCache::Change change(short_leases, request);
   const bool may_create = request.has_execute() || request.has_prepare();
   const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   change.record_reply(reply.response.outcome());
-  watches.record_creation(reply.response.outcome(), send_time);
+  watches.record_reply(interest, reply.response.outcome(), send_time);
   if (const pb::Attributes& created = reply.response.outcome().attributes();
       may_create && created.has_directory())
     leases.history.record_own_directory(created.inode_id());
@@ -142,7 +144,9 @@ void Session::set_hint(const Location& location, const pb::Entry* entry) {
 void Session::handle_recall(const pb::Recall& recall) {
   if (recall.has_read_lease()) return leases.handle_recall(recall);
   if (recall.has_handle_poll()) return renewal_tasks_.spawn(answer_handle_poll(recall.handle_poll()));
-  if (recall.has_changed_attributes() || recall.acknowledgement().has_page_permit())
+  if (recall.successor_set_id() != kNoSet) return renewer.contact_leader(recall.successor_set_id());
+  if (recall.has_changed_attributes() || recall.write_lease_id() != 0 ||
+      recall.acknowledgement().has_page_permit())
     return watches.handle_change(recall);
   if (recall.acknowledgement().short_lease_key() != 0) {
     short_leases.drop_lease(recall.acknowledgement().short_lease_key());

@@ -88,6 +88,7 @@ class Session {
   PlacementRefusals placement_refusals{router};
   absl::flat_hash_map<InodeId, std::shared_ptr<LockGrant>> lock_grants;  // FileLocks maintains them.
   absl::flat_hash_set<InodeId> unprivileged_writes;                      // See Client::set_writer_privilege.
+  LeaseRenewer renewer;
   LeaseCache leases;
   DirectoryContents directories;
   ShortLeaseCache short_leases{router, id, directories};

@@ -1,23 +1,26 @@
 // The limits and periods of file watches and page leases, on which clients and servers must agree.
 #pragma once
 
+#include <sys/stat.h>
+
+#include <algorithm>
+
 #include "base/common/units.h"
 #include "proto/set_service.pb.h"
+#include "protocol/lease_terms.h"
 #include "protocol/placement.h"
 
 namespace shoal {
 
-// A watch is valid this long after its request was sent. The short term needs no log entry, so every new
-// leader or owner waits it out before it acknowledges a change to an existing file.
-constexpr Duration kShortWatchTerm = 250ms;
-// After its watch has expired, a mount's kernel keeps a size until it is this old; see
-// mount/watchdog/watchdog.h.
-constexpr Duration kMinSizeLifetime = 700ms;
-// How long a short watch of a previous leader can be relied on. It includes the watchdog's check period.
-constexpr Duration kInheritedShortWatchTerm = kMinSizeLifetime + 100ms;
-constexpr Duration kLongWatchTerm = 2400ms;
-// An inode lists this many long watches. Beyond that, a new leader waits out the long term.
-constexpr int kMaxListedWatcherCount = 8;
+// Of one request or command. It keeps a command below the size of a bulk command, which later ones can
+// overtake.
+constexpr int kMaxLeaseReleaseCount = 1024;
+
+inline bool creates_file(const pb::SetRequest& request) {
+  return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
+    return S_ISREG(step.create_entry().inode().mode()) || S_ISREG(step.create_inode().inode().mode());
+  });
+}
 
 constexpr std::uint64_t kLeasedPageSize = 4 * kKiB;
 // The holder of a page lease may be fenced once it has missed this many renewals.

@@ -14,14 +14,8 @@ struct LeaseRef {
   // call have finished. Renewals raise the result. It is MonotonicTime::min() without a lease, and from the
   // start of a recall on.
   [[nodiscard]] MonotonicTime get_expiry_time() const;
-  // The same, but a directory's short lease counts too. Its hooks cannot delay the recall.
-  [[nodiscard]] MonotonicTime get_any_expiry_time() const {
-    const std::shared_ptr<const MonotonicTime> expiry_time = short_lease_expiry.lock();
-    return expiry_time ? *expiry_time : get_expiry_time();
-  }
 
   std::weak_ptr<ReadLease> lease;
-  std::weak_ptr<const MonotonicTime> short_lease_expiry = {};
 };
 
 }  // namespace shoal

@@ -7,6 +7,7 @@
 #include "protocol/file_cache_rules.h"
 #include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
+#include "simulation/file_authority.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
@@ -150,28 +151,6 @@ std::string make_large_acl(std::uint32_t user_count) {
   return encode_acl(acl);
 }
 
-// By the seed: nothing, a crash of the file's leader, its planned stop, or a handoff of every slot.
-void move_file_authority(TestBed& test_bed, InodeId inode_id) {
-  Simulation& simulation = test_bed.get_simulation();
-  Cluster& cluster = test_bed.get_cluster();
-  const std::uint64_t choice = simulation.get_seed() % 4;
-  simulation.run_until([&] { return cluster.find_leader(1) != nullptr; }, 1min);
-  if (choice == 1) {
-    cluster.find_leader(1)->machine.crash();
-    cluster.start_all_nodes();
-  } else if (choice == 2) {
-    Node& leader = *cluster.find_leader(1);
-    Cluster::stop_node(leader, [] {});
-    expect_true(simulation.run_until([&] { return !leader.machine.is_running(); }, 1min),
-                "the leader did not stop");
-    cluster.start_all_nodes();
-  } else if (choice == 3) {
-    expect_value(simulation.run_task(cluster.add_servers(1, 0)), "adding a set");
-    expect_value(simulation.run_task(cluster.drain_set(1)), "draining a set");
-    while (test_bed.find_owner(get_slot(inode_id)) == 1) simulation.run_for(20ms);
-  }
-}
-
 // When a write returns, every watcher has the new size or knows that its watch has expired.
 void run_cut_off_watcher(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
@@ -179,7 +158,7 @@ void run_cut_off_watcher(Simulation& simulation) {
   if (simulation.get_seed() / 4 % 2 == 0)
     expect_value(simulation.run_task(test_bed.get_client().set_attributes(inode_id, {.size = 0})),
                  "truncate");
-  std::vector<ModelCache*> caches(simulation.get_random().choose_value({2, kMaxListedWatcherCount + 2}));
+  std::vector<ModelCache*> caches(simulation.get_random().choose_value({2, 10}));
   for (std::size_t index = 0; index < caches.size(); ++index) {
     caches[index] = &ModelCache::create(test_bed.connect_client(fmt::format("watcher{}", index)), inode_id);
     expect_value(simulation.run_task(caches[index]->start_watch()), "watch");
@@ -508,9 +487,11 @@ void run_overtaken_creation_watch(Simulation& simulation) {
   FileWatches& watches = creator.client.get_watches();
   watches.enable_creation_watches();
   const MonotonicTime send_time = cache.get_loop().now();
+  pb::SetRequest create;
+  create.mutable_execute()->add_steps()->mutable_create_entry()->mutable_inode()->set_mode(S_IFREG);
+  const FileWatches::Interest interest = watches.add_interest(create);
   pb::Recall change;
   change.set_inode_id(inode_id);
-  change.mutable_acknowledgement()->set_watched_inode_id(inode_id);
   watches.handle_change(change);
   for (InodeId other_id = inode_id + 1; other_id < inode_id + 100'000; ++other_id) {
     pb::SetRequest write;
@@ -518,9 +499,9 @@ void run_overtaken_creation_watch(Simulation& simulation) {
     watches.add_interest(write);
   }
   pb::Outcome creation;
-  creation.set_is_watched(true);
+  creation.set_watch_epoch(1);
   creation.mutable_attributes()->set_inode_id(inode_id);
-  watches.record_creation(creation, send_time);
+  watches.record_reply(interest, creation, send_time);
   expect_value(simulation.run_task(cache.start_watch()), "watch");
   expect_true(cache.find_cached_size() == 3 * kChunkSize, "the creator uses a watch that has ended");
 }

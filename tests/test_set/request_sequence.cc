@@ -124,7 +124,7 @@ class RequestSequence {
     }
     request.set_clock(choose_integer("clock"));
     request.set_session_id(choose_index(3));
-    if (choose_index(8) == 7) request.set_lease_interest(pb::LEASE_INTEREST_WRITE);
+    if (choose_index(8) == 7) fill_message(*request.mutable_watch_interest());
     std::vector<Bytes> payloads;
     if (choose_index(4) == 3) payloads.emplace_back(std::string(choose_index(8), 'x'));
     const SetReply reply = set_.call(request, std::move(payloads));

@@ -50,8 +50,6 @@ SetReply TestSet::call(pb::SetRequest request, std::vector<Bytes> payloads, Role
   if (const Status ownership = get_state().check_ownership(request); !ownership) return make_reply(ownership);
   if (operation->read != nullptr || request.has_read_chunk()) return read(request);
   pb::SetCommand command;
-  command.set_grants_write_lease(request.lease_interest() == pb::LEASE_INTEREST_WRITE &&
-                                 (request.has_write_inode() || request.has_append()));
   command.set_version(kCommandVersion);
   *command.mutable_request() = std::move(request);
   return {.response = apply(std::move(command), std::move(payloads))};

@@ -33,6 +33,14 @@ class FileCache {
   virtual void extend_watch(MonotonicTime expiry_time) = 0;
   // Writes back the modified pages in `pages`, and returns once the cache has none of `pages`.
   virtual Task<> remove_pages(PageRanges pages) = 0;
+
+  // For a cache that buffers writes while FileWatches::may_buffer_writes is true.
+
+  // True from the buffering of a write until its reply. The session's writes to the file then fail with kIo
+  // if the write lease was revoked.
+  [[nodiscard]] virtual bool has_buffered_writes() const { return false; }
+  // Returns once every buffered write has been saved or has failed.
+  virtual Task<> drain_writes() { co_return; }
 };
 
 }  // namespace shoal

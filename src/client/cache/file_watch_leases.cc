@@ -41,7 +41,6 @@ bool FileWatches::try_apply_lease(Watch& watch) {
   watch.renewal_time = expiry_time - kWatchRequestMargin;
   watch.lease_request_time = expiry_time - kLeaseRenewalMargin;
   watch.lease_retry_delay = kFirstLeaseRetryDelay;
-  watch.start_time = now;
   cache->extend_watch(watch.get_expiry_time());
   return true;
 }

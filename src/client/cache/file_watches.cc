@@ -2,20 +2,19 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "base/common/safety_rule.h"
 #include "client/cache/file_cache.h"
 #include "client/cache/page_lease.h"
 #include "client/session.h"
 #include "protocol/file_lock_rules.h"
-#include "protocol/omitted_acl.h"
 #include "protocol/protocol_limits.h"
 #include "routing/chunk_content.h"
 
 namespace shoal {
 namespace {
 
-constexpr Duration kListingAge = 2s;
-// After this many grants that have expired on arrival, a watch is listed at once.
-constexpr int kMaxLateGrantCount = 2;
+// A file that another session has just used gets no write lease for this long.
+constexpr Duration kWriteRecallBackoff = 1s;
 constexpr std::size_t kUnusedGrantCapacity = 1024;
 
 }  // namespace
@@ -25,41 +24,94 @@ FileWatches::FileWatches(Session& session)
       unused_grants_(kUnusedGrantCapacity),
       recalls_(session.leases.recall_hooks, std::bind_front(&FileWatches::replace_lease_with_watch, this)) {}
 
-void FileWatches::add_interest(pb::SetRequest& mutation) {
+FileWatches::Interest FileWatches::add_interest(pb::SetRequest& mutation) {
   const InodeId inode_id = find_written_inode(mutation);
-  // No server notifies a session of its own change.
-  if (watches_creations_ && inode_id != 0) unused_grants_[inode_id].reset();
-  if (!watches_creations_ || !mutation.has_execute()) return;
-  mutation.mutable_watch_interest();
-  mutation.set_session_id(session_.id);
+  Interest interest;
+  if (const auto position = watches_.find(inode_id); position != watches_.end()) {
+    Watch& watch = *position->second;
+    Grant& grant = watch.grant;
+    if (const std::shared_ptr<FileCache> cache = watch.cache.lock(); cache && cache->has_buffered_writes())
+      mutation.set_held_write_lease_id(grant.write_lease_id);
+    interest.sequence = grant.sequence;
+    grant.may_have_record = true;
+    if (requests_write_leases_ && !mutation.has_append() && grant.write_lease_id == 0 && !watch.is_draining &&
+        session_.get_loop().now() >= watch.write_request_time) {
+      if (grant.write_sequence == 0) grant.write_sequence = ++last_sequence_;
+      interest.write_sequence = grant.write_sequence;
+    }
+  } else if (inode_id != 0) {
+    // No server notifies a session of its own change.
+    if (watches_creations_) unused_grants_[inode_id].reset();
+  } else if (watches_creations_ && creates_file(mutation)) {
+    interest = {.is_creation = true, .sequence = ++last_sequence_};
+    if (requests_write_leases_) interest.write_sequence = ++last_sequence_;
+  }
+  if (interest.sequence == 0) return interest;
+  mutation.mutable_watch_interest()->add_sequences(interest.sequence);
+  mutation.mutable_watch_interest()->set_write_sequence(interest.write_sequence);
+  return interest;
 }
 
-void FileWatches::record_creation(const pb::Outcome& outcome, MonotonicTime send_time) {
+void FileWatches::record_reply(const Interest& interest, const pb::Outcome& outcome,
+                               MonotonicTime send_time) {
   const InodeId inode_id = outcome.attributes().inode_id();
   if (outcome.has_deferred_watchers() && session_.page_leases.contains(inode_id))
     session_.page_leases.at(inode_id).lock()->count_deferred_notification();
-  if (!outcome.is_watched()) return;
-  // A notification can overtake the grant, and has then ended it.
-  if (watches_creations_ && send_time > unwatched_change_time_ && unused_grants_.find(inode_id) == nullptr &&
-      !watches_.contains(inode_id))
-    unused_grants_[inode_id] = Grant{session_.import_attributes(outcome.attributes()), send_time};
+  if (const auto watch = watches_.find(inode_id); watch != watches_.end()) {
+    Grant& grant = watch->second->grant;
+    if (interest.write_sequence != 0 && interest.write_sequence == grant.write_sequence &&
+        grant.write_lease_id == 0)
+      grant.write_lease_id = outcome.write_lease_id();
+    grant.may_have_record |= interest.is_creation;
+  } else if (interest.is_creation && inode_id != 0) {
+    session_.renewer.queue_release(make_release(inode_id), kShortWatchTerm);
+    // A notification can overtake the grant, and has then ended it.
+    if (outcome.watch_epoch() == 0 || interest.sequence <= unwatched_release_sequence_ ||
+        unused_grants_.find(inode_id) != nullptr)
+      return;
+    unused_grants_[inode_id] = UnusedGrant{{.sequence = interest.sequence,
+                                            .write_sequence = interest.write_sequence,
+                                            .write_lease_id = outcome.write_lease_id(),
+                                            .epoch = outcome.watch_epoch(),
+                                            .may_have_record = true,
+                                            .send_time = send_time},
+                                           session_.import_attributes(outcome.attributes())};
+  }
+}
+
+pb::LeaseRelease FileWatches::make_release(InodeId inode_id) const {
+  pb::LeaseRelease release;
+  release.set_inode_id(inode_id);
+  release.set_sequence(last_sequence_);
+  return release;
+}
+
+void FileWatches::adopt_unused_grant(const std::shared_ptr<Watch>& watch) {
+  std::optional<UnusedGrant>* recorded = unused_grants_.find(watch->inode_id);
+  const std::optional<UnusedGrant> unused =
+      recorded != nullptr ? std::exchange(*recorded, std::nullopt) : std::nullopt;
+  if (!unused) return;
+  const Grant& grant = unused->grant;
+  const Duration max_age = grant.epoch != 0 ? kLeaseRenewalPeriod : kShortWatchTerm - 2 * kRenewalCheckPeriod;
+  if (session_.get_loop().now() >= grant.send_time + max_age ||
+      (grant.may_have_record && !session_.renewer.cancel_release(watch->inode_id)))
+    return;
+  watch->grant = grant;
+  apply_grant(watch, unused->attributes, grant.send_time, grant.epoch);
 }
 
 Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache> cache,
                                       WatchOptions options) {
   const MonotonicTime now = session_.get_loop().now();
-  if (!watches_.contains(inode_id))
+  const bool is_new = !watches_.contains(inode_id);
+  if (is_new)
     watches_[inode_id] = std::make_shared<Watch>(Watch{.inode_id = inode_id,
                                                        .cache = std::move(cache),
-                                                       .start_time = now,
+                                                       .grant = {.sequence = ++last_sequence_},
                                                        .renewal_time = now + kShortWatchTerm});
   const std::shared_ptr<Watch> watch = watches_[inode_id];
   if (renewal_task_.empty()) renewal_task_.spawn(renew_periodically());
-  if (std::optional<Grant>* recorded = unused_grants_.find(inode_id)) {
-    const std::optional<Grant> grant = std::exchange(*recorded, std::nullopt);
-    if (grant && now < grant->send_time + kShortWatchTerm - 2 * kRenewalCheckPeriod)
-      apply_grant(watch, grant->attributes, grant->send_time, /*is_long=*/false);
-  }
+  if (is_new) adopt_unused_grant(watch);
   if (const std::shared_ptr<Notifier> other_start = watch->start_finished.lock();
       other_start && now >= watch->get_expiry_time())
     co_await other_start->wait_for(kShortWatchTerm);
@@ -69,11 +121,10 @@ Task<Status> FileWatches::start_watch(InodeId inode_id, std::weak_ptr<FileCache>
   const absl::Cleanup notify_waiters = [&] { finished->notify_all(); };
   if (!try_apply_lease(*watch) && session_.leases.find_shared_attributes(inode_id) != nullptr)
     co_await request_lease(watch);
-  for (int index = 0; session_.get_loop().now() >= watch->get_expiry_time(); ++index) {
+  while (session_.get_loop().now() >= watch->get_expiry_time()) {
     if (session_.get_loop().now() - now >= session_.router.get_request_timeout())
       co_return make_error(ErrorCode::kTimeout, "each watch of inode {} expired before its grant arrived",
                            inode_id);
-    if (index == kMaxLateGrantCount && !watch->is_listed) co_await set_listed(watch, true);
     SHOAL_CO_TRY(co_await request_watch(watch, options.reads_content));
     if (watch->cache.expired()) break;  // The watch was stopped.
   }
@@ -84,9 +135,10 @@ void FileWatches::stop_watch(InodeId inode_id) {
   const auto watch = watches_.extract(inode_id);
   if (!watch) return;
   watch.mapped()->cache.reset();
-  if (!watch.mapped()->is_long && session_.get_loop().now() < watch.mapped()->expiry_time)
-    unused_grants_[inode_id] = Grant{.send_time = watch.mapped()->expiry_time - kShortWatchTerm};
-  if (watch.mapped()->is_listed) session_.start_cleanup(set_listed(watch.mapped(), false));
+  const Grant& grant = watch.mapped()->grant;
+  if (session_.get_loop().now() < watch.mapped()->expiry_time && !watch.mapped()->is_draining)
+    unused_grants_[inode_id] = UnusedGrant{.grant = grant};
+  if (grant.may_have_record) session_.renewer.queue_release(make_release(inode_id));
 }
 
 void FileWatches::abandon_watches() {
@@ -96,24 +148,18 @@ void FileWatches::abandon_watches() {
   }
 }
 
-Task<> FileWatches::set_listed(std::shared_ptr<Watch> watch, bool is_listed) {
-  watch->is_listed = is_listed;
-  pb::SetRequest request;
-  request.mutable_list_watcher()->set_inode_id(watch->inode_id);
-  request.mutable_list_watcher()->set_is_listed(is_listed);
-  const SetReply reply = co_await session_.call_mutation(get_slot(watch->inode_id), std::move(request));
-  if (reply.get_status()) watch->is_long = is_listed;
-}
-
 Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads_content,
                                         PageScope requested_scope) {
-  const bool is_long = watch->is_long;
   const std::uint64_t permit_sequence = watch->permit.sequence;
   pb::SetRequest request;
   request.mutable_read_chunk()->set_inode_id(watch->inode_id);
   request.mutable_read_chunk()->set_length(reads_content ? WatchOptions::kMaxContentSize : 0);
   request.set_session_id(session_.id);
-  request.mutable_watch_interest()->set_is_long(is_long);
+  request.mutable_watch_interest()->add_sequences(watch->grant.sequence);
+  if (watch->grant.send_time != MonotonicTime() && session_.get_loop().now() >= watch->renewal_time) {
+    request.mutable_watch_interest()->set_needs_record(true);
+    watch->grant.may_have_record = true;
+  }
   request.mutable_watch_interest()->set_requested_scope(requested_scope);
   report_permit(*watch, request);
   const SetReply reply = co_await session_.router.call_slot(get_slot(watch->inode_id), std::move(request));
@@ -121,11 +167,10 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
   if (!reply.get_status()) {
     // The renewals continue while a permit request waits for a change.
     if (requested_scope == pb::PagePermit::NO_PAGES)
-      watch->start_time = watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
+      watch->renewal_time = session_.get_loop().now() + kLongWatchTerm;
     co_return reply.get_status();
   }
   const pb::Attributes& attributes = reply.response.outcome().attributes();
-  watch->is_long |= attributes.has_unlisted_watchers();
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache || permit_sequence != watch->permit.sequence) co_return {};
   if (reads_content && attributes.size() <= WatchOptions::kMaxContentSize &&
@@ -133,121 +178,175 @@ Task<Status> FileWatches::request_watch(std::shared_ptr<Watch> watch, bool reads
     cache->add_content(session_.import_attributes(attributes).version,
                        assemble_chunk_content(reply, {0, static_cast<std::uint32_t>(attributes.size())}));
   }
-  apply_grant(watch, session_.import_attributes(attributes), send_time, is_long);
+  apply_grant(watch, session_.import_attributes(attributes), send_time,
+              reply.response.outcome().watch_epoch());
   co_return {};
 }
 
 void FileWatches::apply_grant(const std::shared_ptr<Watch>& watch,
                               const std::optional<Attributes>& attributes, MonotonicTime send_time,
-                              bool is_long) {
+                              std::uint64_t epoch) {
+  Grant& grant = watch->grant;
+  // The write lease may have been revoked.
+  if (grant.write_sequence != 0 && session_.get_loop().now() >= grant.send_time + kLongWatchTerm)
+    tasks_.spawn(release_write_lease(watch));
   end_expired_permit(*watch);
-  // Long watches are due at multiples of their period, so that they share requests.
-  constexpr Duration kLongPeriod = kLongWatchTerm / 2;
-  watch->renewal_time = send_time + (is_long ? kLongPeriod - send_time.time_since_epoch() % kLongPeriod
-                                             : 2 * kRenewalCheckPeriod);
-  watch->expiry_time = std::max(watch->expiry_time,
-                                send_time + (is_long ? kLongWatchTerm - kSizeGracePeriod : kShortWatchTerm));
+  if (send_time >= grant.send_time) {
+    grant.send_time = send_time;
+    grant.epoch = epoch;
+    watch->renewal_time = send_time + (epoch != 0 ? kLeaseRenewalPeriod : 2 * kRenewalCheckPeriod);
+  }
+  grant.may_have_record |= epoch != 0;
+  watch->expiry_time = std::max(
+      watch->expiry_time, send_time + (epoch != 0 ? kLongWatchTerm - kSizeGracePeriod : kShortWatchTerm));
   watch->is_renewing = false;
   const std::shared_ptr<FileCache> cache = watch->cache.lock();
   if (!cache) return;
   cache->extend_watch(watch->get_expiry_time());
-  if (!attributes) return;
-  watch->access_acl = attributes->access_acl;
-  watch->acl_version = attributes->version;
-  cache->add_attributes(*attributes);
+  if (attributes) cache->add_attributes(*attributes);
 }
 
-Task<> FileWatches::renew_watch(std::shared_ptr<Watch> watch) {
+Task<> FileWatches::repeat_request(std::shared_ptr<Watch> watch) {
   if (watch->cache.expired()) co_return;
-  if (!watch->is_long && !watch->is_listed && session_.get_loop().now() - watch->start_time >= kListingAge) {
-    tasks_.spawn(set_listed(watch, true));
-  }
   static_cast<void>(co_await request_watch(watch, /*reads_content=*/false));
   watch->is_renewing = false;
 }
 
-Task<> FileWatches::renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch) {
+Task<> FileWatches::repeat_requests(std::multimap<Slot, std::shared_ptr<Watch>> batch) {
   pb::SetRequest request;
   request.set_session_id(session_.id);
-  request.mutable_watch_interest()->set_is_long(true);
   const auto add_inode = [](pb::SetRequest& owner_request, const std::shared_ptr<Watch>& watch) {
     owner_request.mutable_get_many_attributes()->add_inode_ids(watch->inode_id);
+    owner_request.mutable_watch_interest()->add_sequences(watch->grant.sequence);
     report_permit(*watch, owner_request);
   };
   const std::uint64_t last_reported_sequence = last_permit_sequence_;
-  const MonotonicTime send_time = session_.get_loop().now();
   const Result<std::vector<SetReply>> replies =
       co_await session_.router.call_item_owners(batch, request, add_inode);
-  absl::flat_hash_map<InodeId, Attributes> granted;
+  absl::flat_hash_map<InodeId, std::pair<const SetReply*, const pb::Attributes*>> grants;
   for (const SetReply& reply : replies ? std::span(*replies) : std::span<const SetReply>()) {
     for (const pb::Attributes& attributes : reply.response.many_attributes())
-      granted[attributes.inode_id()] = session_.import_attributes(attributes);
+      grants[attributes.inode_id()] = {&reply, &attributes};
   }
-  // The replies omit the inodes that are locked.
+  // The replies omit the inodes that are locked, or have a large ACL or no record.
   for (const auto& [slot, watch] : batch) {
-    const auto grant = granted.find(watch->inode_id);
-    const bool is_acl_omitted = grant != granted.end() && grant->second.access_acl == kOmittedAcl;
-    if (grant == granted.end() || watch->permit.sequence > last_reported_sequence ||
-        (is_acl_omitted && grant->second.version != watch->acl_version)) {
-      tasks_.spawn(renew_watch(watch));
+    const auto grant = grants.find(watch->inode_id);
+    if (grant == grants.end() || watch->permit.sequence > last_reported_sequence) {
+      tasks_.spawn(repeat_request(watch));
       continue;
     }
-    if (is_acl_omitted) grant->second.access_acl = watch->access_acl;
-    apply_grant(watch, grant->second, send_time, /*is_long=*/true);
+    const auto [reply, attributes] = grant->second;
+    apply_grant(watch, session_.import_attributes(*attributes), reply->send_time,
+                reply->response.outcome().watch_epoch());
   }
+}
+
+// The owner may have forgotten a watch that has expired here, so no renewal extends it.
+Task<> FileWatches::renew_logged_watches(SetId set_id, WatchList watches) {
+  session_.renewer.announce_session(set_id);
+  const SetReply reply = co_await session_.renewer.renew_leases(set_id);
+  const pb::WatchRenewal& renewal = reply.response.watch_renewals().empty()
+                                        ? pb::WatchRenewal::default_instance()
+                                        : reply.response.watch_renewals(0);
+  const absl::flat_hash_set<InodeId> outdated_ids(renewal.outdated_inode_ids().begin(),
+                                                  renewal.outdated_inode_ids().end());
+  std::map<SetId, std::multimap<Slot, std::shared_ptr<Watch>>> batches;
+  for (const std::shared_ptr<Watch>& watch : watches) {
+    if (watch->cache.expired()) continue;
+    if (renewal.epoch() != 0 &&
+        (watch->grant.epoch == renewal.epoch() || !is_enforced(SafetyRule::kCheckWatchEpoch)) &&
+        !outdated_ids.contains(watch->inode_id) && session_.get_loop().now() < watch->expiry_time) {
+      apply_grant(watch, std::nullopt, reply.send_time, renewal.epoch());
+      continue;
+    }
+    auto& batch = batches[session_.router.find_owner(get_slot(watch->inode_id))];
+    batch.emplace(get_slot(watch->inode_id), watch);
+    if (std::ssize(batch) == kMaxBatchItemCount) tasks_.spawn(repeat_requests(std::exchange(batch, {})));
+  }
+  for (auto& [owner_id, batch] : batches) tasks_.spawn(repeat_requests(std::move(batch)));
 }
 
 Task<> FileWatches::renew_periodically() {
   while (!watches_.empty()) {
     co_await sleep_for(session_.get_loop(), kRenewalCheckPeriod);
     const MonotonicTime now = session_.get_loop().now();
-    std::map<SetId, std::multimap<Slot, std::shared_ptr<Watch>>> batches;
-    std::vector<std::shared_ptr<Watch>> due_watches;
+    WatchList due_watches;
     for (const auto& [inode_id, watch] : watches_) {
       if (now >= std::min(watch->renewal_time, watch->lease_request_time)) due_watches.push_back(watch);
     }
-    std::vector<std::shared_ptr<Watch>> short_watches;
+    std::map<SetId, WatchList> logged_watches;
     for (const std::shared_ptr<Watch>& watch : due_watches) {
-      const InodeId inode_id = watch->inode_id;
       maintain_lease(watch);
-      if (watch->is_renewing || now < watch->renewal_time) continue;
-      if (watch->is_long) {
-        auto& batch = batches[session_.layout.get_slot_map().find_owner(get_slot(inode_id)).set_id];
-        if (std::ssize(batch) == kMaxBatchItemCount) continue;
-        batch.emplace(get_slot(inode_id), watch);
+      if (now < watch->renewal_time || std::exchange(watch->is_renewing, true)) continue;
+      if (watch->grant.epoch != 0) {
+        logged_watches[session_.router.find_owner(get_slot(watch->inode_id))].push_back(watch);
       } else {
-        short_watches.push_back(watch);
+        tasks_.spawn(repeat_request(watch));
       }
-      watch->is_renewing = true;
     }
-    for (std::shared_ptr<Watch>& watch : short_watches) tasks_.spawn(renew_watch(std::move(watch)));
-    for (auto& [set_id, batch] : batches) tasks_.spawn(renew_batch(std::move(batch)));
+    if (logged_watches.empty()) continue;
+    // One renewal also extends the watches that are not due, unless a proxy's lease has replaced them.
+    for (const auto& [inode_id, watch] : watches_) {
+      const auto renewed = logged_watches.find(session_.router.find_owner(get_slot(inode_id)));
+      if (renewed != logged_watches.end() && watch->grant.epoch != 0 && now >= watch->lease_expiry_time &&
+          now < watch->expiry_time && !std::exchange(watch->is_renewing, true))
+        renewed->second.push_back(watch);
+    }
+    for (auto& [set_id, watches] : logged_watches)
+      tasks_.spawn(renew_logged_watches(set_id, std::move(watches)));
   }
 }
 
+bool FileWatches::may_buffer_writes(InodeId inode_id) const {
+  const auto watch = watches_.find(inode_id);
+  return watch != watches_.end() && watch->second->grant.write_lease_id != 0 && !watch->second->is_draining &&
+         session_.get_loop().now() < watch->second->expiry_time;
+}
+
+Task<> FileWatches::release_write_lease(std::shared_ptr<Watch> watch) {
+  if (std::exchange(watch->is_draining, true)) co_return;
+  if (const std::shared_ptr<FileCache> cache = watch->cache.lock()) co_await cache->drain_writes();
+  watch->is_draining = false;
+  watch->grant.write_sequence = watch->grant.write_lease_id = 0;
+  watch->write_request_time = session_.get_loop().now() + kWriteRecallBackoff;
+  // A later watch of the file may have its own write lease by now.
+  if (const auto current = watches_.find(watch->inode_id);
+      current == watches_.end() || current->second != watch)
+    co_return;
+  pb::SetRequest request;
+  request.set_session_id(session_.id);
+  request.mutable_acknowledge_recall();
+  (*request.add_lease_releases() = make_release(watch->inode_id)).set_keeps_watch(true);
+  session_.send_cleanup(get_slot(watch->inode_id), std::move(request));
+}
+
 void FileWatches::handle_change(const pb::Recall& change) {
+  if (abandoned_ids_.contains(change.inode_id())) return;
+  if (const auto watch = watches_.find(change.inode_id());
+      watch != watches_.end() && change.write_lease_id() != 0)
+    return tasks_.spawn(release_write_lease(watch->second));
   // The leader repeats a notification for as long as the cache takes to apply it.
-  if (!abandoned_ids_.contains(change.inode_id()) &&
-      running_notification_ids_.insert(change.acknowledgement().recall_id()).second)
+  if (running_notification_ids_.insert(change.acknowledgement().recall_id()).second)
     tasks_.spawn(apply_change(change));
 }
 
 Task<> FileWatches::apply_change(pb::Recall change) {
+  pb::SetRequest request;
   const auto watch = watches_.find(change.inode_id());
   if (change.acknowledgement().has_page_permit()) {
     co_await release_permit(*change.mutable_acknowledgement()->mutable_page_permit());
   } else if (const std::shared_ptr<FileCache> cache =
                  watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
-    change.mutable_acknowledgement()->clear_ended_grant_id();
     cache->add_attributes(session_.import_attributes(change.changed_attributes()));
     const bool is_applied = co_await cache->try_wait_until_applied();
     change.mutable_acknowledgement()->set_is_deferred(!is_applied);
   } else {
     unused_grants_[change.inode_id()].reset();
-    unwatched_change_time_ = session_.get_loop().now();
+    unwatched_release_sequence_ = last_sequence_;
+    session_.renewer.cancel_release(change.inode_id());
+    *request.add_lease_releases() = make_release(change.inode_id());
   }
   running_notification_ids_.erase(change.acknowledgement().recall_id());
-  pb::SetRequest request;
   request.set_session_id(session_.id);
   *request.mutable_acknowledge_recall() = change.acknowledgement();
   session_.send_cleanup(get_slot(change.inode_id()), std::move(request));

@@ -1,8 +1,8 @@
 // A session's watches, which tell its FileCaches of other sessions' changes; see
 // server/leases/file_watch_manager.h.
 //
-// A watch begins with the short term, so a file that is open briefly costs no log entry. Later it is listed
-// in the inode, and renewed with one request for each replica set.
+// A watch begins unlogged, so a file that is open briefly costs no log entry. The entry of a create or a
+// write logs it, or else its first renewal does. One request renews all logged watches of a replica set.
 //
 // A popular file needs no watch at its owner while a proxy's lease covers its attributes. The recall of that
 // lease is acknowledged only once the owner has granted a watch (journal/quiet-files.md).
@@ -38,8 +38,17 @@ class FileWatches {
 
   // From now on, the creation of a regular file also starts a watch, for start_watch to adopt.
   void enable_creation_watches() { watches_creations_ = true; }
-  void add_interest(pb::SetRequest& mutation);
-  void record_creation(const pb::Outcome& outcome, MonotonicTime send_time);
+  // From now on, creates and the writes to watched files also request write leases. Appends do not.
+  void enable_write_leases() { requests_write_leases_ = true; }
+
+  // What a mutation has requested.
+  struct Interest {
+    bool is_creation = false;
+    std::uint64_t sequence = 0;
+    std::uint64_t write_sequence = 0;
+  };
+  Interest add_interest(pb::SetRequest& mutation);
+  void record_reply(const Interest& interest, const pb::Outcome& outcome, MonotonicTime send_time);
 
   // Sends no request if the file has a valid watch, or gets one from a concurrent call.
   // Call stop_watch even if it fails.
@@ -55,7 +64,11 @@ class FileWatches {
   // Waits for the file's changes in progress. Call it between start_watch and stop_watch.
   Task<Status> acquire_page_permit(InodeId inode_id, PageScope scope);
 
-  // For the recall of a page permit before a change, and the notification after it.
+  // While this is true, the file's cache may buffer a write: no other session uses the file before
+  // FileCache::drain_writes has returned, or the lease is revoked. The cache must drain before stop_watch.
+  [[nodiscard]] bool may_buffer_writes(InodeId inode_id) const;
+
+  // For the recall of a page permit or a write lease before a change, and the notification after it.
   void handle_change(const pb::Recall& change);
 
   // Returns the valid lease that can replace a watch of the file, or null. Such a file has a link.
@@ -74,12 +87,22 @@ class FileWatches {
     std::weak_ptr<Notifier> request_finished;
   };
 
+  // What the file's owner has granted, or may have. See pb::LeaseRecord.
+  struct Grant {
+    std::uint64_t sequence = 0;
+    std::uint64_t write_sequence = 0;
+    std::uint64_t write_lease_id = 0;
+    std::uint64_t epoch = 0;  // 0 while the watch is unlogged.
+    bool may_have_record = false;
+    MonotonicTime send_time;  // Of the latest grant or renewal.
+  };
+
   struct Watch {
     [[nodiscard]] MonotonicTime get_expiry_time() const { return std::max(expiry_time, lease_expiry_time); }
 
     InodeId inode_id = 0;
     std::weak_ptr<FileCache> cache;
-    MonotonicTime start_time;
+    Grant grant;
     MonotonicTime renewal_time;
     MonotonicTime expiry_time;  // Of the owner's grant.
     Permit permit;
@@ -87,28 +110,30 @@ class FileWatches {
     MonotonicTime lease_expiry_time;  // The cache relies on `lease` until then.
     MonotonicTime lease_request_time = MonotonicTime::max();
     Duration lease_retry_delay{};
-    std::string access_acl;  // As of the inode version `acl_version`. A renewal omits a large one.
-    std::uint64_t acl_version = 0;
-    bool is_listed = false;  // Or may be.
-    bool is_long = false;
+    MonotonicTime write_request_time;  // No write lease is requested earlier.
     bool is_renewing = false;
+    bool is_draining = false;
     std::weak_ptr<Notifier> start_finished;  // Of a start_watch call that is waiting for its grant.
   };
+  using WatchList = std::vector<std::shared_ptr<Watch>>;
 
-  struct Grant {
+  struct UnusedGrant {
+    Grant grant;
     std::optional<Attributes> attributes;
-    MonotonicTime send_time;
   };
 
+  void adopt_unused_grant(const std::shared_ptr<Watch>& watch);
+  [[nodiscard]] pb::LeaseRelease make_release(InodeId inode_id) const;
   Task<Status> request_watch(std::shared_ptr<Watch> watch, bool reads_content,
                              PageScope requested_scope = pb::PagePermit::NO_PAGES);
   void apply_grant(const std::shared_ptr<Watch>& watch, const std::optional<Attributes>& attributes,
-                   MonotonicTime send_time, bool is_long);
-  Task<> set_listed(std::shared_ptr<Watch> watch, bool is_listed);
-  Task<> renew_watch(std::shared_ptr<Watch> watch);
-  Task<> renew_batch(std::multimap<Slot, std::shared_ptr<Watch>> batch);
+                   MonotonicTime send_time, std::uint64_t epoch);
+  Task<> repeat_request(std::shared_ptr<Watch> watch);
+  Task<> repeat_requests(std::multimap<Slot, std::shared_ptr<Watch>> batch);
+  Task<> renew_logged_watches(SetId set_id, WatchList watches);
   Task<> renew_periodically();
   Task<> apply_change(pb::Recall change);
+  Task<> release_write_lease(std::shared_ptr<Watch> watch);
 
   // These are in file_watch_leases.cc.
   bool try_apply_lease(Watch& watch);
@@ -128,11 +153,12 @@ class FileWatches {
   Session& session_;
   std::uint64_t last_permit_sequence_ = 0;
   bool watches_creations_ = false;
-  // The short watches of files that were just created or closed.
-  // No value if another session has changed the file, and the server has been told that it is not watched.
-  GenerationCache<InodeId, std::optional<Grant>> unused_grants_;
-  // Of the last notification of a file without a watch. unused_grants_ can evict its entry.
-  MonotonicTime unwatched_change_time_;
+  bool requests_write_leases_ = false;
+  std::uint64_t last_sequence_ = 0;
+  // The watches of files that were just created or closed. No value if the file has changed since.
+  GenerationCache<InodeId, std::optional<UnusedGrant>> unused_grants_;
+  // Of the last release of a file without a watch, which may be that of a create in progress.
+  std::uint64_t unwatched_release_sequence_ = 0;
   std::set<std::uint64_t> running_notification_ids_;
   std::map<InodeId, std::shared_ptr<Watch>> watches_;
   std::set<InodeId> abandoned_ids_;

@@ -14,8 +14,9 @@ constexpr Duration kReleaseTimeout = 500ms;
 
 }  // namespace
 
-LeaseCache::LeaseCache(Router& router, std::uint64_t session_id)
+LeaseCache::LeaseCache(Router& router, LeaseRenewer& renewer, std::uint64_t session_id)
     : router_(router),
+      renewer_(renewer),
       session_id_(session_id),
       holder_(session_id, kMaxCacheSize),
       proxies_(router, session_id) {}
@@ -51,7 +52,7 @@ Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, boo
   request.set_slot(slot);
   request.set_lease_interest(is_hot ? pb::LEASE_INTEREST_READ : advice.interest);
   request.mutable_lease_request()->set_is_recurring(advice.is_recurring);
-  const bool uses_proxy = !request.has_watch_interest() && history.is_probably_shared(read);
+  const bool uses_proxy = history.is_probably_shared(read);
   return fetch_answer(std::move(read), std::move(request), uses_proxy);
 }
 

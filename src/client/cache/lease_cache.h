@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/runtime/task_scope.h"
+#include "client/cache/lease_renewer.h"
 #include "client/cache/proxy_caller.h"
 #include "client/cache/read_history.h"
 #include "client/cache/recall_hooks.h"
@@ -24,7 +25,7 @@ class LeaseCache {
     LeaseRef lease;
   };
 
-  LeaseCache(Router& router, std::uint64_t session_id);
+  LeaseCache(Router& router, LeaseRenewer& renewer, std::uint64_t session_id);
 
   // `request` is a lookup, get_attributes or get_permissions. With `is_hot`, it asks for a lease at once.
   Task<Answer> read(Slot slot, pb::SetRequest request, bool is_hot = false);
@@ -62,6 +63,7 @@ class LeaseCache {
   void run_hooks(const LeaseList& ended_leases);
 
   Router& router_;
+  LeaseRenewer& renewer_;
   std::uint64_t session_id_;
   LeaseHolder holder_;
   ProxyCaller proxies_;

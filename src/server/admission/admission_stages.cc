@@ -92,6 +92,12 @@ Task<Status> wait_for_revocations(AdmissionContext& context, Mutation& mutation,
 }
 
 StageResult revoke_leases(AdmissionContext& context, Mutation& mutation) {
+  // A write lease was granted after the request's arrival. Its next attempt waits outside the file's queues.
+  if (const InodeId inode_id = find_write_leased_inode(context.leader.state, mutation.request);
+      inode_id != 0 && !may_have_run(context.leader.state, mutation.request)) {
+    context.write_leases.start_recall(inode_id);
+    return ErrorCode::kUnavailable;
+  }
   auto keys = find_lease_conflicts(context.leader.state, mutation.request);
   if (keys.empty()) return Status();
   return wait_for_revocations(context, mutation, std::move(keys));

@@ -11,6 +11,7 @@
 #include "server/leases/lease_manager.h"
 #include "server/leases/page_permit_manager.h"
 #include "server/leases/short_lease_manager.h"
+#include "server/leases/write_lease_recaller.h"
 
 namespace shoal {
 
@@ -20,6 +21,7 @@ struct AdmissionContext {
   RequestGate& gate;
   SpaceGate& space_gate;
   LeaseManager& leases;
+  WriteLeaseRecaller& write_leases;
   ShortLeaseManager& short_leases;
   OpenWriteDeadlines& open_writes;
   PagePermitManager& page_permits;

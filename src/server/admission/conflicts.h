@@ -14,6 +14,13 @@ inline Result<std::optional<Blocker>> find_blocker(SetState& state, const pb::Se
   return find_blocking_intent(state, request, get_read_set(state, request));
 }
 
+// Returns the file whose write lease must end before `request` runs, or 0.
+inline InodeId find_write_leased_inode(const SetState& state, const pb::SetRequest& request) {
+  if (!state.lease_records.has_write_leases()) return 0;
+  const InodeId inode_id = get_read_set(state, request).inode_access.value_or(InodeAccess()).inode_id;
+  return has_foreign_write_lease(state, inode_id, get_sender_id(request)) ? inode_id : 0;
+}
+
 // Returns the keys whose leases must end before `request` runs.
 inline absl::InlinedVector<std::string, 2> find_lease_conflicts(const SetState& state,
                                                                 const pb::SetRequest& request) {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/io/coded_stream.h>
 
+#include "protocol/file_cache_rules.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation.h"
 
@@ -31,6 +32,16 @@ Status validate_sizes(SizeClass size_class, const pb::SetRequest& request, const
       validate_limit("payload_count", context.payloads.size(), size_class == SizeClass::kContent ? 1 : 0));
   SHOAL_TRY(require(context.get_payload_size() != 0, "the payload is empty"));
   return validate_limit("payload_size", context.get_payload_size(), kChunkSize);
+}
+
+Status validate_lease_fields(const pb::SetRequest& request) {
+  SHOAL_TRY(validate_limit("lease_release_count", request.lease_releases_size(), kMaxLeaseReleaseCount));
+  const int sequence_count = request.watch_interest().sequences_size();
+  const int inode_count =
+      request.has_get_many_attributes() ? request.get_many_attributes().inode_ids_size() : 1;
+  return require(!request.has_watch_interest() || sequence_count == inode_count,
+                 "a watch_interest has one sequence for each inode: sequence_count={} inode_count={}",
+                 sequence_count, inode_count);
 }
 
 Status validate_slots(const Operation& operation, const pb::SetRequest& request) {
@@ -77,6 +88,7 @@ Status validate_request(pb::SetRequest& request, std::span<const Bytes> payloads
                     request.has_retry_id(), request.retry_id().sequence()));
   SHOAL_TRY(require(role == Role::kServer || request.lease_request().proxy_set_id() == kNoSet,
                     "only a server is a proxy: proxy_set_id={}", request.lease_request().proxy_set_id()));
+  SHOAL_TRY(validate_lease_fields(request));
   SHOAL_TRY(validate_slots(*operation, request));
   if (operation->validate != nullptr) SHOAL_TRY(operation->validate(request, context));
   return role == Role::kRootSquashClient && operation->squash_root != nullptr

@@ -1,30 +1,18 @@
 #include "server/leases/file_watch_manager.h"
 
-#include "base/common/safety_rule.h"
 #include "protocol/file_cache_rules.h"
 #include "protocol/file_lock_rules.h"
 #include "protocol/inode_version.h"
-#include "rpc/message_codec.h"
 #include "server/admission/request_deadlines.h"
-#include "server/service/clock_error.h"
 #include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {
 
-// A short watch is renewed late when a host is busy. The leader that granted it can afford to keep it longer.
-constexpr Duration kShortWatchRetention = 1500ms;
-constexpr Duration kPushRepeatPeriod = 100ms;
 // The appends within this period, times the number of watchers, share a notification. That bounds the rate of
 // pushes for a log that many mounts write.
 constexpr Duration kBatchPeriodPerWatcher = 50us;
 constexpr std::size_t kMinBatchedWatcherCount = 4;
-
-bool creates_file(const pb::SetRequest& request) {
-  return std::ranges::any_of(request.execute().steps(), [](const pb::Step& step) {
-    return S_ISREG(step.create_entry().inode().mode()) || S_ISREG(step.create_inode().inode().mode());
-  });
-}
 
 // The start of a writable page lease counts, because no watcher may keep unleased pages after it.
 bool changes_content(const pb::SetRequest& request) {
@@ -35,131 +23,91 @@ bool changes_content(const pb::SetRequest& request) {
 
 }  // namespace
 
-FileWatchManager::FileWatchManager(LeaderContext& context, Transport& transport)
-    : context_(context), transport_(transport), last_grant_id_(context.loop.generate_random()) {
-  handle_applied_command();
-  tasks_.spawn(remove_expired_watches());
+FileWatchManager::FileWatchManager(LeaderContext& context, LeaseLog& log, HolderConnections& connections,
+                                   WatchTable& table, WriteLeaseRecaller& write_leases)
+    : context_(context), log_(log), connections_(connections), table_(table), write_leases_(write_leases) {
+  tasks_.spawn(remove_unwatched_extensions());
 }
 
 void FileWatchManager::handle_applied_command() {
-  const SlotSet& slots = context_.state.get_owned_slots();
-  if (slots == owned_slots_) return;
-  SlotSet foreign_slots;
-  std::uint32_t begin = 0;
-  for (const Interval& interval : owned_slots_.get_intervals())
-    foreign_slots.add({std::exchange(begin, interval.end), interval.begin});
-  foreign_slots.add({begin, kSlotCount});
-  takeovers_.push_front({slots.intersect(foreign_slots), context_.loop.now()});
-  const auto is_foreign = [&](InodeId inode_id) { return !slots.contains(get_slot(inode_id)); };
-  std::erase_if(created_ids_, is_foreign);
-  extensions_.remove_files_if(is_foreign);
-  owned_slots_ = slots;
+  if (owned_slots_ == context_.state.get_owned_slots()) return;
+  owned_slots_ = context_.state.get_owned_slots();
+  extensions_.remove_files_if([&](InodeId inode_id) { return !owned_slots_.contains(get_slot(inode_id)); });
 }
 
-void FileWatchManager::add_watch(InodeId inode_id, const pb::SetRequest& request,
-                                 ConnectionId connection_id) {
+bool FileWatchManager::needs_record(const pb::SetRequest& request) const {
+  return request.has_read_chunk() &&
+         table_.needs_record({request.read_chunk().inode_id(), request.session_id()},
+                             request.watch_interest().sequences(0));
+}
+
+Task<Status> FileWatchManager::add_record(const pb::SetRequest& request) {
+  return log_.add_record({request.read_chunk().inode_id(), request.session_id()},
+                         request.watch_interest().sequences(0));
+}
+
+void FileWatchManager::grant_watches(pb::SetRequest& request, pb::Outcome& outcome) {
   const pb::WatchInterest& interest = request.watch_interest();
-  const std::pair key(inode_id, request.session_id());
-  const Duration retention = interest.is_long() ? add_clock_error(kLongWatchTerm) : kShortWatchRetention;
-  watches_[key] = {connection_id, std::max(context_.loop.now() + retention, watches_[key].expiry_time),
-                   ++last_grant_id_};
-}
-
-void FileWatchManager::grant_watches(const pb::SetRequest& request, ConnectionId connection_id) {
-  for (const InodeId inode_id : request.get_many_attributes().inode_ids())
-    add_watch(inode_id, request, connection_id);
+  if (request.has_get_many_attributes()) {
+    const pb::InodeList requested = std::exchange(*request.mutable_get_many_attributes(), {});
+    for (int index = 0; index < requested.inode_ids_size(); ++index) {
+      const LeaseRecordId id(requested.inode_ids(index), request.session_id());
+      if (!log_.is_logged(id, interest.sequences(index))) continue;
+      outcome.set_watch_epoch(table_.add_watch(id, interest.sequences(index)));
+      request.mutable_get_many_attributes()->add_inode_ids(id.first);
+    }
+  }
   if (!request.has_read_chunk()) return;
-  const InodeId inode_id = request.read_chunk().inode_id();
-  add_watch(inode_id, request, connection_id);
-  if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id))
-    track_extensions(inode->attributes(), request.session_id());
+  const LeaseRecordId id(request.read_chunk().inode_id(), request.session_id());
+  outcome.set_watch_epoch(table_.add_watch(id, interest.sequences(0)));
+  if (outcome.watch_epoch() == 0 && interest.needs_record() && get_inode(context_.state, id.first))
+    log_.start_adding_record(id, interest.sequences(0));
+  // Another watcher's write may have passed prepare_mutation already.
+  track_extensions(id.first, id.second);
 }
 
-// Another watcher's write may have passed prepare_mutation already.
-void FileWatchManager::track_extensions(const pb::Attributes& attributes, std::uint64_t watcher_id) {
-  const InodeId inode_id = attributes.inode_id();
-  if (!extensions_.has_file(inode_id) && !find_granted_watches(inode_id, watcher_id, 1).empty())
-    extensions_.add_file(inode_id, attributes.size());
-}
-
-bool FileWatchManager::may_have_inherited_short_watches() const {
-  return !takeovers_.empty() &&
-         context_.loop.now() < takeovers_.front().time + add_clock_error(kInheritedShortWatchTerm);
-}
-
-void FileWatchManager::prepare_mutation(pb::SetRequest& request) {
-  const InodeId inode_id = find_written_inode(request);
-  if (inode_id == 0 || extensions_.has_file(inode_id) ||
-      find_watches(inode_id, request.retry_id().session_id(), 1).empty() ||
-      !context_.state.check_ownership(request))
-    return;
+void FileWatchManager::track_extensions(InodeId inode_id, std::uint64_t session_id) {
+  if (extensions_.has_file(inode_id) || table_.find_watches(inode_id, session_id, 1).empty()) return;
   if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id))
     extensions_.add_file(inode_id, inode->attributes().size());
 }
 
-bool FileWatchManager::finish_mutation(const pb::SetRequest& request, ConnectionId connection_id,
-                                       pb::Outcome& outcome) {
-  const InodeId inode_id = outcome.attributes().inode_id();
+std::shared_ptr<void> FileWatchManager::prepare_mutation(pb::SetRequest& request) {
+  const LeaseRecordId id(find_written_inode(request), request.retry_id().session_id());
+  if (id.first == 0) return nullptr;
+  const bool is_owner = static_cast<bool>(context_.state.check_ownership(request));
+  if (is_owner) track_extensions(id.first, id.second);
+  if (!request.has_watch_interest()) return nullptr;
+  pb::WatchInterest& interest = *request.mutable_watch_interest();
+  if (write_leases_.is_recalling(id.first) || !table_.find_watches(id.first, id.second, 1).empty())
+    interest.clear_write_sequence();
+  const pb::LeaseRecord* record = context_.state.lease_records.find_record(id);
+  const bool is_recorded = record != nullptr && record->is_writer() &&
+                           record->sequence() >= interest.sequences(0) && interest.write_sequence() == 0;
+  std::shared_ptr<void> pending_writer = is_owner && !is_recorded ? table_.try_add_writer(id) : nullptr;
+  if (!pending_writer) request.clear_watch_interest();
+  return pending_writer;
+}
+
+void FileWatchManager::add_grants(const pb::SetRequest& request, pb::Outcome& outcome) {
+  const pb::WatchInterest& interest = request.watch_interest();
+  const LeaseRecordId id(outcome.attributes().inode_id(), request.retry_id().session_id());
+  const pb::LeaseRecord* record = context_.state.lease_records.find_record(id);
+  // Other sessions may have used the file since a repeated request changed it.
+  if (record == nullptr || outcome.is_repeated()) return;
+  if (interest.write_sequence() != 0 && record->write_sequence() >= interest.write_sequence())
+    outcome.set_write_lease_id(record->write_lease_id());
+  if (creates_file(request)) outcome.set_watch_epoch(table_.add_watch(id, interest.sequences(0)));
+}
+
+bool FileWatchManager::finish_mutation(const pb::SetRequest& request, pb::Outcome& outcome) {
   if (get_error_code(outcome) == ErrorCode::kBusy && extensions_.is_range_skipped(request.append()))
     set_status(outcome, ErrorCode::kExists);
   if (get_error_code(outcome) != ErrorCode::kOk) return false;
   extensions_.record_change(request, outcome);
-  if (creates_file(request)) {
-    // Other sessions may have used the file since a repeated request created it.
-    if (outcome.is_repeated()) return false;
-    if (request.has_watch_interest()) add_watch(inode_id, request, connection_id);
-    outcome.set_is_watched(true);
-    if (may_have_inherited_short_watches()) created_ids_.insert(inode_id);
-  }
-  return changes_content(request) && !find_watches(inode_id, request.retry_id().session_id(), 1).empty();
-}
-
-FileWatchManager::ExpiryTimes FileWatchManager::find_granted_watches(InodeId inode_id,
-                                                                     std::optional<std::uint64_t> session_id,
-                                                                     std::size_t max_count) {
-  ExpiryTimes watchers;
-  for (auto watch = watches_.lower_bound(std::pair<InodeId, std::uint64_t>(inode_id, 0));
-       watch != watches_.end() && watch->first.first == inode_id && watchers.size() < max_count; ++watch) {
-    if (watch->first.second != session_id && watch->second.expiry_time > context_.loop.now())
-      watchers[watch->first.second] = watch->second.expiry_time;
-  }
-  return watchers;
-}
-
-FileWatchManager::ExpiryTimes FileWatchManager::find_watches(InodeId inode_id,
-                                                             std::optional<std::uint64_t> session_id,
-                                                             std::size_t max_granted_count) {
-  ExpiryTimes watchers = find_granted_watches(inode_id, session_id, max_granted_count);
-  for (const auto& [watcher_id, expiry_time] : find_inherited_watches(inode_id, session_id))
-    watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
-  return watchers;
-}
-
-const FileWatchManager::Watch* FileWatchManager::find_valid_watch(InodeId inode_id,
-                                                                  std::uint64_t session_id) const {
-  const auto watch = watches_.find(std::pair(inode_id, session_id));
-  return watch != watches_.end() && watch->second.expiry_time > context_.loop.now() ? &watch->second
-                                                                                    : nullptr;
-}
-
-FileWatchManager::ExpiryTimes FileWatchManager::find_inherited_watches(
-    InodeId inode_id, std::optional<std::uint64_t> session_id) {
-  ExpiryTimes watchers;
-  const auto takeover = std::ranges::find_if(
-      takeovers_, [&](const Takeover& candidate) { return candidate.slots.contains(get_slot(inode_id)); });
-  if (takeover == takeovers_.end() || !is_enforced(SafetyRule::kWaitOutPreviousWatches)) return watchers;
-  const auto add_inherited_watch = [&](std::uint64_t watcher_id, Duration term) {
-    const MonotonicTime expiry_time = takeover->time + add_clock_error(term);
-    if (watcher_id != session_id && expiry_time > context_.loop.now())
-      watchers[watcher_id] = std::max(watchers[watcher_id], expiry_time);
-  };
-  if (!created_ids_.contains(inode_id)) add_inherited_watch(0, kInheritedShortWatchTerm);
-  if (const Result<pb::Inode> inode = get_inode(context_.state, inode_id)) {
-    if (inode->attributes().has_unlisted_watchers()) add_inherited_watch(0, kLongWatchTerm);
-    for (const pb::Watcher& watcher : inode->watchers())
-      add_inherited_watch(watcher.session_id(), kLongWatchTerm);
-  }
-  return watchers;
+  if (request.has_watch_interest()) add_grants(request, outcome);
+  return changes_content(request) &&
+         !table_.find_watches(outcome.attributes().inode_id(), request.retry_id().session_id(), 1).empty();
 }
 
 void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
@@ -167,37 +115,30 @@ void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64
   pb::Recall message;
   message.set_inode_id(attributes.inode_id());
   *message.mutable_changed_attributes() = attributes;
-  pb::RecallAcknowledgement& acknowledgement = *message.mutable_acknowledgement();
-  acknowledgement.set_recall_id(notification_id);
-  acknowledgement.set_watched_inode_id(attributes.inode_id());
+  message.mutable_acknowledgement()->set_recall_id(notification_id);
   for (const auto& [session_id, expiry_time] : watchers) {
-    const auto watch = watches_.find(std::pair(attributes.inode_id(), session_id));
-    if (watch == watches_.end()) continue;
     message.set_session_id(session_id);
-    acknowledgement.set_ended_grant_id(watch->second.grant_id);
-    transport_.push(watch->second.connection_id, Service::kClient, encode_message(message));
+    connections_.push_recall(message);
   }
 }
 
-// A renewal delivers the new attributes, but also keeps the watcher's old pages in use until it has applied
-// them. A session that was not known at the change may be renewing a former leader's watch.
+// A renewal keeps the watcher's old pages in use until it has applied the change. A session that was not
+// known at the change may be renewing a former leader's unlogged watch.
 void FileWatchManager::update_pending_watchers(Notification& notification) {
-  ExpiryTimes& pending = notification.pending;
-  for (const auto& [session_id, expiry_time] :
-       find_granted_watches(notification.attributes.inode_id(), notification.writer_id)) {
-    if (pending.contains(session_id) ||
-        (pending.contains(0) && !notification.acknowledged_ids.contains(session_id)))
-      pending[session_id] = std::max(pending[session_id], expiry_time);
-  }
-  const MonotonicTime now = context_.loop.now();
-  std::erase_if(pending, [&](const auto& watcher) { return watcher.second <= now; });
+  const ExpiryTimes previous = std::exchange(
+      notification.pending, table_.find_watches(notification.attributes.inode_id(), notification.writer_id));
+  const bool had_unknown_watchers = previous.contains(WatchTable::kUnknownWatcherId);
+  std::erase_if(notification.pending, [&](const auto& watcher) {
+    return watcher.first != WatchTable::kUnknownWatcherId && !previous.contains(watcher.first) &&
+           (!had_unknown_watchers || notification.acknowledged_ids.contains(watcher.first));
+  });
 }
 
 Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notification) {
   const std::uint64_t notification_id = context_.loop.generate_random();
   notifications_[notification_id] = notification;
   ExpiryTimes& pending = notification->pending;
-  pending = find_watches(notification->attributes.inode_id(), notification->writer_id);
+  pending = table_.find_watches(notification->attributes.inode_id(), notification->writer_id);
   notification->is_sent = true;
   for (MonotonicTime push_time = context_.loop.now();;) {
     const MonotonicTime now = context_.loop.now();
@@ -206,7 +147,7 @@ Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notific
     if (pending.empty() || now >= notification->deadline) break;
     if (now >= push_time) {
       push_change(notification->attributes, notification_id, pending);
-      push_time = now + kPushRepeatPeriod;
+      push_time = now + table_.get_push_period();
     }
     const MonotonicTime expiry_time =
         std::ranges::max_element(pending, {}, &ExpiryTimes::value_type::second)->second;
@@ -216,7 +157,7 @@ Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notific
 }
 
 Task<> FileWatchManager::send_batch(BatchKey key) {
-  const std::ptrdiff_t watcher_count = std::ssize(find_granted_watches(key.first, std::nullopt));
+  const std::ptrdiff_t watcher_count = std::ssize(table_.find_watches(key.first, std::nullopt));
   co_await sleep_for(context_.loop, watcher_count * kBatchPeriodPerWatcher);
   std::shared_ptr<Notification> notification = std::move(unsent_batches_.extract(key).mapped());
   co_await send_notification(std::move(notification));
@@ -237,8 +178,8 @@ std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notifica
   notification->attributes = attributes;
   notification->writer_id = session_id;
   notification->deadline = get_deadline(request);
-  if (request.has_append() && find_granted_watches(key.first, session_id, kMinBatchedWatcherCount).size() ==
-                                  kMinBatchedWatcherCount) {
+  if (request.has_append() &&
+      table_.find_watches(key.first, session_id, kMinBatchedWatcherCount).size() == kMinBatchedWatcherCount) {
     unsent_batches_[key] = notification;
     tasks_.spawn(send_batch(key));
   } else {
@@ -267,9 +208,6 @@ Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outc
 
 void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
   const pb::RecallAcknowledgement& acknowledgement = request.acknowledge_recall();
-  const auto watch = watches_.find(std::pair(acknowledgement.watched_inode_id(), request.session_id()));
-  if (watch != watches_.end() && watch->second.grant_id == acknowledgement.ended_grant_id())
-    watches_.erase(watch);
   const auto notification = notifications_.find(acknowledgement.recall_id());
   if (notification == notifications_.end()) return;
   notification->second->acknowledged_ids.insert(request.session_id());
@@ -279,16 +217,11 @@ void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
   if (notification->second->pending.size() <= 1) notification->second->changed.notify_all();
 }
 
-Task<> FileWatchManager::remove_expired_watches() {
+Task<> FileWatchManager::remove_unwatched_extensions() {
   while (true) {
-    co_await sleep_for(context_.loop, kShortWatchRetention);
-    const MonotonicTime now = context_.loop.now();
-    absl::erase_if(watches_, [&](const auto& watch) { return watch.second.expiry_time <= now; });
+    co_await sleep_for(context_.loop, kLongWatchTerm);
     extensions_.remove_files_if(
-        [this](InodeId inode_id) { return find_watches(inode_id, std::nullopt, 1).empty(); });
-    while (!takeovers_.empty() && takeovers_.back().time + add_clock_error(kLongWatchTerm) <= now)
-      takeovers_.pop_back();
-    if (!may_have_inherited_short_watches()) created_ids_.clear();
+        [this](InodeId inode_id) { return table_.find_watches(inode_id, std::nullopt, 1).empty(); });
   }
 }
 

@@ -2,59 +2,45 @@
 // asking.
 //
 // Invariant: a change of a file's content is acknowledged only after every other watcher has applied it, or
-// its latest renewal has expired. Watches live in the leader's memory. A new leader or owner waits out the
-// short term, and the long term for the watchers that the inode lists, unless they renew with it first. If a
-// watcher defers the change, the reply says so, and the writer asks again; see client/cache/page_lease.h.
+// its watch has expired; see server/leases/watch_table.h. If a watcher defers the change, the reply says so,
+// and the writer asks again; see client/cache/page_lease.h.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
-#include <deque>
 #include <map>
 #include <memory>
 #include <set>
 
 #include "server/leases/file_extensions.h"
-#include "server/service/leader_context.h"
+#include "server/leases/write_lease_recaller.h"
 
 namespace shoal {
 
 class FileWatchManager {
  public:
-  struct Watch {
-    ConnectionId connection_id = 0;
-    MonotonicTime expiry_time;
-    std::uint64_t grant_id = 0;
-  };
-
-  // By session id. Id 0 stands for the watchers that are not known.
-  using ExpiryTimes = std::map<std::uint64_t, MonotonicTime>;
-
-  FileWatchManager(LeaderContext& context, Transport& transport);
+  FileWatchManager(LeaderContext& context, LeaseLog& log, HolderConnections& connections, WatchTable& table,
+                   WriteLeaseRecaller& write_leases);
 
   void handle_applied_command();
 
-  // For a read with a watch_interest. The caller must not suspend between this call and reading the
-  // attributes.
-  void grant_watches(const pb::SetRequest& request, ConnectionId connection_id);
-  void prepare_mutation(pb::SetRequest& request);
+  // These three are for a read with a watch_interest. If the first returns true, call the second and start
+  // again.
+  [[nodiscard]] bool needs_record(const pb::SetRequest& request) const;
+  Task<Status> add_record(const pb::SetRequest& request);
+  // The caller must not suspend between this call and reading the attributes. Removes the inodes whose
+  // watches are not logged from a get_many_attributes.
+  void grant_watches(pb::SetRequest& request, pb::Outcome& outcome);
+
+  // Reduces the request's watch_interest to what its log entry may grant. Keep the result until the reply.
+  [[nodiscard]] std::shared_ptr<void> prepare_mutation(pb::SetRequest& request);
   // Returns true if the reply must wait for notify_watchers.
-  bool finish_mutation(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
+  bool finish_mutation(const pb::SetRequest& request, pb::Outcome& outcome);
   // Makes `outcome` a refusal if the slot has moved. The client then repeats the request, and the new owner
   // notifies. At the deadline of `request`, `outcome` becomes kTimeout.
   Task<> notify_watchers(const pb::SetRequest& request, pb::Outcome& outcome);
   void acknowledge_change(const pb::SetRequest& request);
 
-  // Returns null unless this leader has granted that watch, and it has not expired.
-  [[nodiscard]] const Watch* find_valid_watch(InodeId inode_id, std::uint64_t session_id) const;
-  // Returns the watches that a former leader or owner may have granted to other sessions.
-  ExpiryTimes find_inherited_watches(InodeId inode_id, std::optional<std::uint64_t> session_id);
-
  private:
-  struct Takeover {
-    SlotSet slots;
-    MonotonicTime time;
-  };
+  using ExpiryTimes = WatchTable::ExpiryTimes;
 
   // Of one change, or of a batch of appends.
   struct Notification {
@@ -76,15 +62,8 @@ class FileWatchManager {
   // A watcher keeps different pages after a change under a writable page lease.
   using BatchKey = std::pair<InodeId, bool /*has_writable_pages*/>;
 
-  [[nodiscard]] bool may_have_inherited_short_watches() const;
-  void track_extensions(const pb::Attributes& attributes, std::uint64_t watcher_id);
-  void add_watch(InodeId inode_id, const pb::SetRequest& request, ConnectionId connection_id);
-  // Returns the valid watches that this leader has granted to other sessions.
-  ExpiryTimes find_granted_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
-                                   std::size_t max_count = SIZE_MAX);
-  // Also those that a former leader or owner may have granted.
-  ExpiryTimes find_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
-                           std::size_t max_granted_count = SIZE_MAX);
+  void track_extensions(InodeId inode_id, std::uint64_t session_id);
+  void add_grants(const pb::SetRequest& request, pb::Outcome& outcome);
   std::shared_ptr<Notification> start_notification(const pb::SetRequest& request,
                                                    const pb::Attributes& attributes);
   Task<> send_batch(BatchKey key);
@@ -92,15 +71,14 @@ class FileWatchManager {
   Task<> send_notification(std::shared_ptr<Notification> notification);
   void push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
                    const ExpiryTimes& watchers);
-  Task<> remove_expired_watches();
+  Task<> remove_unwatched_extensions();
 
   LeaderContext& context_;
-  Transport& transport_;
+  LeaseLog& log_;
+  HolderConnections& connections_;
+  WatchTable& table_;
+  WriteLeaseRecaller& write_leases_;
   SlotSet owned_slots_;
-  std::deque<Takeover> takeovers_;  // The recent ones, newest first.
-  std::set<InodeId> created_ids_;   // Created since a takeover, so they have no inherited watch.
-  absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, Watch> watches_;
-  std::uint64_t last_grant_id_;
   std::map<BatchKey, std::shared_ptr<Notification>> unsent_batches_;
   std::map<std::uint64_t, std::shared_ptr<Notification>> notifications_;
   FileExtensions extensions_;

@@ -171,7 +171,7 @@ Task<> LeaseProxy::renew_session(SetId set_id) {
       continue;
     }
     pb::SetRequest request;
-    request.mutable_renew_read_leases();
+    request.mutable_renew_leases();
     const SetReply reply = co_await call_owner(set_id, std::move(request), nullptr);
     if (!reply.response.has_lease()) co_await backoff.wait();
   }

@@ -9,15 +9,12 @@
 #include "protocol/file_cache_rules.h"
 #include "protocol/file_lock_rules.h"
 #include "protocol/protocol_limits.h"
-#include "rpc/message_codec.h"
 #include "server/admission/record_queues.h"
 #include "server/admission/request_deadlines.h"
 #include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {
-
-constexpr Duration kRecallRepeatPeriod = 100ms;
 
 // Returns 0 unless `command` changes readable content, or allows a write to later chunks.
 InodeId find_changed_inode(const pb::SetCommand& command, bool has_payload) {
@@ -74,9 +71,9 @@ Task<Status> PagePermitManager::Change::recall_permits() {
   co_return co_await manager_.run_recall(request_, allowed_scope_);
 }
 
-PagePermitManager::PagePermitManager(LeaderContext& context, Transport& transport, FileWatchManager& watches,
-                                     OpenWriteDeadlines& open_writes)
-    : context_(context), transport_(transport), watches_(watches), open_writes_(open_writes) {
+PagePermitManager::PagePermitManager(LeaderContext& context, HolderConnections& connections,
+                                     WatchTable& watches, OpenWriteDeadlines& open_writes)
+    : context_(context), connections_(connections), watches_(watches), open_writes_(open_writes) {
   tasks_.spawn(remove_expired_permits());
 }
 
@@ -104,7 +101,7 @@ void PagePermitManager::merge_permit(InodeId inode_id, std::uint64_t session_id,
 
 void PagePermitManager::record_permits(const pb::SetRequest& request) {
   for (const pb::PagePermit& permit : request.watch_interest().page_permits()) {
-    if (watches_.find_valid_watch(permit.inode_id(), request.session_id()) != nullptr)
+    if (watches_.get_expiry_time({permit.inode_id(), request.session_id()}) > context_.loop.now())
       merge_permit(permit.inode_id(), request.session_id(), permit);
   }
 }
@@ -183,8 +180,9 @@ PagePermitManager::Holders PagePermitManager::find_holders(const pb::SetRequest&
        permit != permits_.end() && permit->first.first == inode_id; ++permit) {
     const std::uint64_t session_id = permit->first.second;
     if (session_id == writer_id || permit->second.scope() <= allowed_scope) continue;
-    if (const FileWatchManager::Watch* watch = watches_.find_valid_watch(inode_id, session_id))
-      holders[session_id] = {watch->expiry_time, permit->second.sequence()};
+    if (const MonotonicTime expiry_time = watches_.get_expiry_time(permit->first);
+        expiry_time > context_.loop.now())
+      holders[session_id] = {expiry_time, permit->second.sequence()};
   }
   if (!is_enforced(SafetyRule::kRecallInheritedPagePermits)) return holders;
   // A former leader's grant can still be in transit, so the recall covers every sequence number.
@@ -203,11 +201,9 @@ void PagePermitManager::push_recalls(InodeId inode_id, Scope allowed_scope, cons
   permit.set_inode_id(inode_id);
   permit.set_scope(allowed_scope);
   for (const auto& [session_id, holder] : holders) {
-    const FileWatchManager::Watch* watch = watches_.find_valid_watch(inode_id, session_id);
-    if (watch == nullptr) continue;
     message.set_session_id(session_id);
     permit.set_sequence(holder.sequence);
-    transport_.push(watch->connection_id, Service::kClient, encode_message(message));
+    connections_.push_recall(message);
   }
 }
 
@@ -228,7 +224,7 @@ Task<Status> PagePermitManager::run_recall(const pb::SetRequest& change, Scope a
     SHOAL_CO_TRY(context_.state.check_ownership(change));
     if (now >= push_time) {
       push_recalls(inode_id, allowed_scope, holders);
-      push_time = now + kRecallRepeatPeriod;
+      push_time = now + watches_.get_push_period();
     }
     const MonotonicTime expiry_time =
         std::ranges::max(holders | std::views::values, {}, &Holder::expiry_time).expiry_time;
@@ -240,7 +236,7 @@ Task<> PagePermitManager::remove_expired_permits() {
   while (true) {
     co_await sleep_for(context_.loop, kLongWatchTerm);
     absl::erase_if(permits_, [this](const auto& permit) {
-      return watches_.find_valid_watch(permit.first.first, permit.first.second) == nullptr;
+      return watches_.get_expiry_time(permit.first) <= context_.loop.now();
     });
   }
 }

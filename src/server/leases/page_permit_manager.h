@@ -4,8 +4,9 @@
 // is granted until that change is applied and the file has no open write. So no kernel has the former bytes
 // once a read can return the new ones.
 //
-// A permit ends with its watch, and every renewal repeats it. A new leader or owner therefore needs no record
-// of it: an inherited watch counts as a permit until it has expired or its session has answered a recall.
+// A permit ends with its watch, and every request for it repeats the permit. A new leader or owner therefore
+// needs no record of it: an inherited watch counts as a permit until it has expired or its session has
+// answered a recall.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -15,7 +16,7 @@
 #include <set>
 
 #include "server/data/open_write_deadlines.h"
-#include "server/leases/file_watch_manager.h"
+#include "server/leases/watch_table.h"
 
 namespace shoal {
 
@@ -63,7 +64,7 @@ class PagePermitManager {
     bool is_admitted_ = false;
   };
 
-  PagePermitManager(LeaderContext& context, Transport& transport, FileWatchManager& watches,
+  PagePermitManager(LeaderContext& context, HolderConnections& connections, WatchTable& watches,
                     OpenWriteDeadlines& open_writes);
 
   // False if the read `request` asks for a permit that conflicts with a change in progress.
@@ -94,8 +95,8 @@ class PagePermitManager {
   Task<> remove_expired_permits();
 
   LeaderContext& context_;
-  Transport& transport_;
-  FileWatchManager& watches_;
+  HolderConnections& connections_;
+  WatchTable& watches_;
   OpenWriteDeadlines& open_writes_;
   absl::btree_map<std::pair<InodeId, std::uint64_t /*session_id*/>, pb::PagePermit> permits_;
   absl::node_hash_map<InodeId, File> files_;

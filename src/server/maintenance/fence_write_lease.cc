@@ -1,6 +1,6 @@
-// Ends the write lease of a holder that does not answer.
+// Ends a write lease of disk formats 1 to 3, whose holder cannot connect any more.
 #include "server/service/operation_list.h"
-#include "state/namespace/leases.h"
+#include "state/namespace/legacy_leases.h"
 
 namespace shoal {
 namespace {
@@ -11,7 +11,7 @@ void add_reads(const pb::SetCommand& command, ReadSet& reads) {
 }
 
 Status apply_command(const pb::SetCommand& command, const ApplyContext& context) {
-  return fence_write_lease(context.state, command.fence_write_lease());
+  return fence_write_mark(context.state, command.fence_write_lease());
 }
 
 }  // namespace

@@ -21,10 +21,12 @@ constexpr Duration kMaxFileUseDelay = 2s;
 
 }  // namespace
 
-MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
-                       FileUseLog& file_uses, DirectoryTimeReporter& directory_times)
+MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, WatchTable& watches,
+                       ShortLeaseManager& short_leases, FileUseLog& file_uses,
+                       DirectoryTimeReporter& directory_times)
     : context_(context),
       leases_(leases),
+      watches_(watches),
       short_leases_(short_leases),
       file_uses_(file_uses),
       directory_times_(directory_times),
@@ -267,8 +269,10 @@ Task<Status> MoveSender::send_batch() {
   // Without the uses, the destination assumes that every moved file may be open.
   if (output.batch.has_handoff() && transfer_.handoff_time &&
       context_.loop.now() - *transfer_.handoff_time < kMaxFileUseDelay) {
-    if (auto uses = file_uses_.export_uses(SlotSet(output.batch.move().slots()), destination.id()))
+    if (auto uses = file_uses_.export_uses(SlotSet(output.batch.move().slots()), destination.id())) {
+      watches_.export_watches(SlotSet(output.batch.move().slots()), destination.id(), *uses);
       *request.mutable_moved_file_uses() = *std::move(uses);
+    }
   }
   // The batch has the clock of the handoff, which its retry floor may have passed since.
   if (output.batch.has_handoff()) context_.router.observe_clock(context_.state.get_clock());

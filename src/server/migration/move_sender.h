@@ -6,6 +6,7 @@
 #include "server/gc/file_use_log.h"
 #include "server/leases/lease_manager.h"
 #include "server/leases/short_lease_manager.h"
+#include "server/leases/watch_table.h"
 #include "server/migration/move_pacer.h"
 #include "server/service/leader_context.h"
 #include "state/migration/scan_history.h"
@@ -14,8 +15,8 @@ namespace shoal {
 
 class MoveSender {
  public:
-  MoveSender(LeaderContext& context, LeaseManager& leases, ShortLeaseManager& short_leases,
-             FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
+  MoveSender(LeaderContext& context, LeaseManager& leases, WatchTable& watches,
+             ShortLeaseManager& short_leases, FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
 
   // Starts the move if it is new, and cancels it if so ordered, and waits briefly for its end.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -74,6 +75,7 @@ class MoveSender {
 
   LeaderContext& context_;
   LeaseManager& leases_;
+  WatchTable& watches_;
   ShortLeaseManager& short_leases_;
   FileUseLog& file_uses_;
   DirectoryTimeReporter& directory_times_;

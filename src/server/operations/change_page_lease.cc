@@ -38,7 +38,7 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   co_await leader.page_leases.change_lease(call.connection_id, call.request, call.reply.response);
   pb::Outcome& outcome = *call.reply.response.mutable_outcome();
-  if (leader.file_watches.finish_mutation(call.request, call.connection_id, outcome))
+  if (leader.file_watches.finish_mutation(call.request, outcome))
     co_await leader.file_watches.notify_watchers(call.request, outcome);
   co_return {};
 }

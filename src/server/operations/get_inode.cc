@@ -10,6 +10,7 @@ Slot get_request_slot(const pb::SetRequest& request) { return get_slot(request.g
 
 void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
   reads.locks.push_back({.key = make_inode_key(request.get_inode()), .is_exclusive = false});
+  reads.inode_access = {.inode_id = request.get_inode()};
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {

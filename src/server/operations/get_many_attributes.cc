@@ -1,10 +1,10 @@
 // Returns the attributes of those inodes that can be read without waiting.
-#include "protocol/omitted_acl.h"
 #include "protocol/protocol_limits.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/record_reads.h"
 #include "server/service/serving.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {
@@ -16,9 +16,8 @@ constexpr std::size_t kMaxBatchedAclSize = 128;
 Status read_many_attributes(SetState& state, const pb::SetRequest& request, pb::SetResponse& response) {
   std::size_t byte_count = 0;
   for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
-    SHOAL_ASSIGN(std::optional<pb::Attributes> attributes, find_settled_attributes(state, inode_id));
-    if (attributes && request.has_watch_interest() && attributes->access_acl().size() > kMaxBatchedAclSize)
-      attributes->set_access_acl(std::string(kOmittedAcl));
+    SHOAL_ASSIGN(std::optional<pb::Attributes> attributes,
+                 find_settled_attributes(state, inode_id, get_sender_id(request)));
     if (!attributes ||
         attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
       continue;

@@ -51,6 +51,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::ImportBatch& batch = call.request.import_batch();
   if (!call.reply.response.move_status().transferred()) co_return {};
   if (uses) leader.file_uses.import_moved_uses(*uses, batch.move());
+  if (uses) leader.watches.import_watches(*uses, batch.move().epoch());
   if (!batch.is_handed_off()) co_return {};
   leader.context.source_contacts[batch.move().source_set_id()] = {SlotSet(batch.move().slots()), received_at};
   // After a successful reply the source removes its copy, and cannot send it again to a revived set.

@@ -3,17 +3,20 @@
 #include "server/service/operation_list.h"
 #include "server/service/record_reads.h"
 #include "state/namespace/entries.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {
 
-Status look_up_name(SetState& state, const pb::EntryName& name, pb::Outcome& outcome) {
+Status look_up_name(SetState& state, const pb::EntryName& name, std::uint64_t reader_id,
+                    pb::Outcome& outcome) {
   SHOAL_ASSIGN(std::optional<pb::Entry> entry, find_entry(state, name));
   if (!entry) {
     SHOAL_TRY(check_directory_layout(state, name, outcome));
     return ErrorCode::kNotFound;
   }
-  SHOAL_ASSIGN(std::optional<pb::Attributes> attributes, find_settled_attributes(state, entry->inode_id()));
+  SHOAL_ASSIGN(std::optional<pb::Attributes> attributes,
+               find_settled_attributes(state, entry->inode_id(), reader_id));
   if (attributes) *outcome.mutable_attributes() = *std::move(attributes);
   *outcome.mutable_entry() = *std::move(entry);
   return {};
@@ -32,7 +35,8 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
-  return look_up_name(context.state, request.lookup(), *context.response.mutable_outcome());
+  return look_up_name(context.state, request.lookup(), get_sender_id(request),
+                      *context.response.mutable_outcome());
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
-// Ends a write lease. The logs of disk formats 1 to 3 contain this request.
+// Ends a write lease. Only the logs of disk formats 1 to 3 contain this request, and no role may send it.
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
-#include "state/namespace/leases.h"
+#include "state/namespace/legacy_leases.h"
 
 namespace shoal {
 namespace {
@@ -17,14 +17,13 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  return release_write_lease(context.state, request.release_write_lease());
+  return release_write_mark(context.state, request.release_write_lease());
 }
 
 }  // namespace
 
 constinit const Operation kReleaseWriteLeaseOperation{
     .operation_case = pb::SetRequest::kReleaseWriteLease,
-    .roles = kWriterRoles,
     .get_slot = get_request_slot,
     .add_reads = add_reads,
     .apply = apply_request,

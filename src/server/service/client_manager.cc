@@ -103,6 +103,10 @@ Task<Status> ClientManager::add_lease_and_lock_counts(pb::ActivityReport& report
   leases_.count_read_leases(read_lease_counts);
   proxy_.count_read_leases(read_lease_counts);
   for (const auto& [client_id, count] : read_lease_counts) get_client(client_id).set_read_lease_count(count);
+  for (const auto& [id, record] : context_.state.lease_records.get_records()) {
+    if (record.write_lease_id() != 0)
+      get_client(id.second).set_write_lease_count(get_client(id.second).write_lease_count() + 1);
+  }
   for (const auto& [client_id, count] : page_leases_.count_leases())
     get_client(client_id).set_page_lease_count(count);
   co_return co_await visit_locks([&](std::string_view /*key*/, std::uint64_t client_id, int lock_count) {

@@ -56,7 +56,7 @@ std::span<const Operation* const> list_operations() {
       &kRenewAppendOperation,
       &kRenewHandlesOperation,
       &kRenewPageLeaseOperation,
-      &kRenewReadLeasesOperation,
+      &kRenewLeasesOperation,
       &kRepairDirectoryOperation,
       &kReportClosedFilesOperation,
       &kReserveChunksOperation,
@@ -87,6 +87,7 @@ std::span<const MaintenanceOperation* const> list_maintenance_operations() {
       &kFenceWriteLeaseOperation,    &kFinishTruncationOperation, &kFinishWideningOperation,
       &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
       &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
+      &kUpdateLeasesOperation,
   };
   return kOperations;
 }

@@ -55,7 +55,7 @@ extern const Operation kReleaseWriteLeaseOperation;
 extern const Operation kRenewAppendOperation;
 extern const Operation kRenewHandlesOperation;
 extern const Operation kRenewPageLeaseOperation;
-extern const Operation kRenewReadLeasesOperation;
+extern const Operation kRenewLeasesOperation;
 extern const Operation kRepairDirectoryOperation;
 extern const Operation kReportClosedFilesOperation;
 extern const Operation kReserveChunksOperation;
@@ -93,5 +93,6 @@ extern const MaintenanceOperation kRaiseClockOperation;
 extern const MaintenanceOperation kRecordProxyClientsOperation;
 extern const MaintenanceOperation kRecordSilencesOperation;
 extern const MaintenanceOperation kRemoveNarrowEntriesOperation;
+extern const MaintenanceOperation kUpdateLeasesOperation;
 
 }  // namespace shoal

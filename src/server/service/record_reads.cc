@@ -7,6 +7,7 @@
 #include "state/namespace/entries.h"
 #include "state/namespace/file_data.h"
 #include "state/namespace/inodes.h"
+#include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {
@@ -30,16 +31,17 @@ std::vector<const pb::Intent*> list_entry_intents(const SetState& state, InodeId
 
 }  // namespace
 
-bool is_settled_inode(const SetState& state, InodeId inode_id) {
+bool is_settled_inode(const SetState& state, InodeId inode_id, std::uint64_t reader_id) {
   const std::string key = make_inode_key(inode_id);
   if (!state.owns(get_slot(inode_id)) || state.transactions.find_conflict({key, true}) != nullptr)
     return false;
   const pb::LeaseMark* mark = state.leases.find(key);
-  return mark == nullptr || !is_write_mark(*mark);
+  return (mark == nullptr || !is_write_mark(*mark)) && !has_foreign_write_lease(state, inode_id, reader_id);
 }
 
-Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id) {
-  if (!is_settled_inode(state, inode_id)) return std::nullopt;
+Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id,
+                                                              std::uint64_t reader_id) {
+  if (!is_settled_inode(state, inode_id, reader_id)) return std::nullopt;
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, inode_id));
   if (!inode) return std::nullopt;
   return std::optional(std::move(*inode->mutable_attributes()));

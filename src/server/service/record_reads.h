@@ -9,9 +9,10 @@
 namespace shoal {
 
 // False if reading the inode would have to wait or go to another set.
-bool is_settled_inode(const SetState& state, InodeId inode_id);
+bool is_settled_inode(const SetState& state, InodeId inode_id, std::uint64_t reader_id = 0);
 // Returns no value unless is_settled_inode.
-Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id);
+Result<std::optional<pb::Attributes>> find_settled_attributes(SetState& state, InodeId inode_id,
+                                                              std::uint64_t reader_id = 0);
 // Adds the keys that read_attributes reads besides the inode.
 void add_attribute_reads(const SetState& state, InodeId inode_id, ReadSet& reads);
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);

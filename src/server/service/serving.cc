@@ -68,11 +68,17 @@ Task<Status> raise_clock(LeaderContext& context, Timestamp timestamp) {
 Task<Status> begin_read(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
   if (!call.request.has_watch_interest()) co_return {};
-  while (!leader.page_permits.can_grant(call.request)) {
-    SHOAL_CO_TRY(co_await leader.page_permits.wait_until_grantable(call.request));
+  while (true) {
+    if (!leader.page_permits.can_grant(call.request)) {
+      SHOAL_CO_TRY(co_await leader.page_permits.wait_until_grantable(call.request));
+    } else if (leader.file_watches.needs_record(call.request)) {
+      SHOAL_CO_TRY(co_await leader.file_watches.add_record(call.request));
+    } else {
+      break;
+    }
     SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
   }
-  leader.file_watches.grant_watches(call.request, call.connection_id);
+  leader.file_watches.grant_watches(call.request, *call.reply.response.mutable_outcome());
   leader.page_permits.record_permits(call.request);
   co_return {};
 }
@@ -112,12 +118,12 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
   if (insertion.is_contended()) co_await insertion.wait_for_freeze();
   if (urgency != Urgency::kStreaming && !has_bulk_content(call.payloads))
     leader.mutation_mix.record_small_mutation(leader.context.loop.now());
-  leader.file_watches.prepare_mutation(request);
+  const std::shared_ptr<void> pending_writer = leader.file_watches.prepare_mutation(request);
 
   co_await propose(leader, call, urgency);
 
   leader.file_uses.record_reply(call.connection_id, request, response);
-  if (leader.file_watches.finish_mutation(request, call.connection_id, *response.mutable_outcome()))
+  if (leader.file_watches.finish_mutation(request, *response.mutable_outcome()))
     co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());
   co_return {};
 }

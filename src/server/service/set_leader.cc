@@ -5,13 +5,17 @@
 #include "server/admission/conflicts.h"
 #include "server/service/operation.h"
 #include "state/namespace/file_locks.h"
+#include "state/namespace/retry_records.h"
 
 namespace shoal {
 
-SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout)
+SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout,
+                     HolderConnections& connections)
     : context(machine, log, transport, layout),
       gate(context),
       file_uses(context, transport),
+      watches(context, lease_log, connections),
+      write_leases(context, lease_log, connections, watches),
       leases(context, transport, file_uses),
       proxy(context, transport),
       short_leases(context, transport),
@@ -19,9 +23,9 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       garbage_collector(context),
       chunk_collector(context, open_writes, pending_appends),
       closed_files(context, transport, file_uses, garbage_collector, chunk_collector),
-      file_watches(context, transport),
-      page_permits(context, transport, file_watches, open_writes),
-      proposer(context, gate, space_gate, leases, short_leases, open_writes, page_permits),
+      file_watches(context, lease_log, connections, watches, write_leases),
+      page_permits(context, connections, watches, open_writes),
+      proposer(context, gate, space_gate, leases, write_leases, short_leases, open_writes, page_permits),
       page_leases(context, transport, proposer),
       clients(context, transport, leases, proxy, page_leases),
       widener(context, leases, short_leases),
@@ -37,7 +41,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
             return transport.describe_connection(connection_id).has_value();
           }),
       lock_holders(context, transport),
-      move_sender(context, leases, short_leases, file_uses, directory_times) {
+      move_sender(context, leases, watches, short_leases, file_uses, directory_times) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }
@@ -46,6 +50,7 @@ void SetLeader::handle_applied_command() {
   context.command_applied.notify_all();
   file_uses.handle_applied_command();
   leases.handle_applied_command();
+  watches.handle_applied_command();
   file_watches.handle_applied_command();
   directory_time_poller.handle_applied_command();
   widener.start_pending_widenings();
@@ -70,9 +75,18 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
   const absl::Cleanup finish_page_renewal = [&] {
     if (call.request.has_renew_page_lease()) page_leases.finish_renewal(call.request.page_lease_id());
   };
+  watches.apply_releases(get_sender_id(call.request), call.request.lease_releases(),
+                         call.request.has_retry_id());
 
   if (const Status ownership = move_sender.check_ownership_is_known(call.request); !ownership)
     co_return set_status(*call.reply.response.mutable_outcome(), ownership);
+  // The holder's writes must not find this mutation in one of the file's queues.
+  if (const InodeId inode_id =
+          call.request.has_retry_id() ? find_write_leased_inode(context.state, call.request) : 0;
+      inode_id != 0 && !may_have_run(context.state, call.request)) {
+    const Status recall = co_await write_leases.recall_lease(inode_id);
+    if (!recall) co_return set_status(*call.reply.response.mutable_outcome(), recall);
+  }
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
     co_await move_sender.wait_for_write_budget();
   ShortLeaseManager::Change change(short_leases, call.request);
@@ -91,6 +105,10 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
 Task<Status> SetLeader::wait_until_readable(const pb::SetRequest& request) {
   while (true) {
     SHOAL_CO_TRY(co_await gate.wait_until_runnable(request, true));
+    if (const InodeId inode_id = find_write_leased_inode(context.state, request); inode_id != 0) {
+      SHOAL_CO_TRY(co_await write_leases.recall_lease(inode_id));
+      continue;
+    }
     const auto leased_keys = find_lease_conflicts(context.state, request);
     if (leased_keys.empty()) co_return {};
     SHOAL_CO_TRY(co_await leases.remove_marks({leased_keys.begin(), leased_keys.end()}));

@@ -45,7 +45,8 @@ struct LeaderCall {
 // its constructor.
 class SetLeader {
  public:
-  SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout);
+  SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout,
+            HolderConnections& connections);
 
   Task<> handle_request(LeaderCall& call);
   // Waits until no transaction and no lease blocks the read `request`.
@@ -57,6 +58,9 @@ class SetLeader {
   WitnessLease witness_lease{context};
   RequestGate gate;
   FileUseLog file_uses;
+  LeaseLog lease_log{context};
+  WatchTable watches;
+  WriteLeaseRecaller write_leases;
   LeaseManager leases;
   LeaseProxy proxy;
   ShortLeaseManager short_leases;

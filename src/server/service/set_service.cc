@@ -46,7 +46,10 @@ class ReplicaSetService final : public SetService {
                     ReplicatedLog& log)
       : transport_(transport), layout_(layout), log_(log), machine_(set_id, store) {
     transport_.set_handler(Service::kSet, [this](const Peer& peer, Message message, Responder responder) {
-      if (responder) request_tasks_.spawn(serve(peer, std::move(message), std::move(responder)));
+      if (responder) return request_tasks_.spawn(serve(peer, std::move(message), std::move(responder)));
+      // A one-way message only announces its session.
+      if (pb::SetRequest request; decode_request(message.body, request))
+        connections_.record_request(peer.connection_id, request, !message.payloads.empty());
     });
   }
   ~ReplicaSetService() override { transport_.set_handler(Service::kSet, nullptr); }
@@ -78,7 +81,7 @@ class ReplicaSetService final : public SetService {
   void skip_ids(std::uint64_t id_count) override { machine_.get_state().skip_ids(id_count); }
 
   void start_leading() override {
-    leader_.emplace(machine_, log_, transport_, layout_);
+    leader_.emplace(machine_, log_, transport_, layout_, connections_);
     leader_term_ = log_.get_term();
     import_predecessor_uses();
     is_handing_over_ = false;
@@ -170,6 +173,7 @@ class ReplicaSetService final : public SetService {
         leader.file_uses.export_uses(machine_.get_state().get_owned_slots(), set_id);
     if (replica_set == nullptr || !uses) return;
     uses->set_term(leader_term_);
+    leader.watches.export_watches(machine_.get_state().get_owned_slots(), set_id, *uses);
     pb::SetRequest request;
     request.set_set_id(set_id);
     request.set_volume_id(layout_.get_volume_id());
@@ -190,8 +194,9 @@ class ReplicaSetService final : public SetService {
 
   // The leader of a term in between may have served uses that are missing.
   void import_predecessor_uses() {
-    if (leader_ && predecessor_uses_ && predecessor_uses_->term() + 1 == leader_term_)
-      leader_->file_uses.import_predecessor_uses(*predecessor_uses_);
+    if (!leader_ || !predecessor_uses_ || predecessor_uses_->term() + 1 != leader_term_) return;
+    leader_->file_uses.import_predecessor_uses(*predecessor_uses_);
+    leader_->watches.import_watches(*predecessor_uses_, std::nullopt);
   }
 
   void learn_destination() {
@@ -208,6 +213,7 @@ class ReplicaSetService final : public SetService {
       status =
           validate_request(*request, message.payloads, peer.role, transport_.get_loop().get_wall_time_ns());
     if (status && is_for_this_set(*request)) traffic_.record_request(peer, *request, start_time);
+    if (status) connections_.record_request(peer.connection_id, *request, !message.payloads.empty());
     if (status && should_hold_probe(*request))
       co_await leading_started_.wait_for(request->ping().is_long_poll() ? kLongPollDuration : kMaxProbeWait);
     RecoveryFence fence;
@@ -352,6 +358,7 @@ class ReplicaSetService final : public SetService {
   std::uint64_t stale_layout_count_ = 0;
   std::uint64_t exported_bytes_ = 0;
   ClientTrafficMeter traffic_;
+  HolderConnections connections_{transport_};
   ScanScheduler scans_{transport_.get_loop()};
   bool is_handing_over_ = false;
   std::uint64_t leader_term_ = 0;  // That of `leader_`.

@@ -7,6 +7,7 @@
 #include "state/namespace/blockers.h"
 #include "state/namespace/file_locks.h"
 #include "state/namespace/leases.h"
+#include "state/namespace/legacy_leases.h"
 #include "state/namespace/page_leases.h"
 #include "state/namespace/privilege_bits.h"
 #include "state/namespace/retry_records.h"
@@ -46,6 +47,8 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
   state_.command_version = command.version();
   state_.record_revivals(command);
   for (const std::string& key : command.revoked_keys()) remove_read_mark(state_, key);
+  for (const pb::LeaseRelease& release : command.request().lease_releases())
+    state_.lease_records.apply_release(get_sender_id(command.request()), release);
   const Status status = run_command(context);
   if (store_.has_failed()) {
     response.Clear();
@@ -75,7 +78,9 @@ Status SetStateMachine::apply_mutation(const ApplyContext& context) {
   if (command.refusal_code() != 0) return static_cast<ErrorCode>(command.refusal_code());
   for (const pb::Attachment& attachment : command.attachments())
     SHOAL_TRY(attach_directory(state_, attachment));
+  SHOAL_TRY(check_write_mark(state_, request));
   SHOAL_TRY(check_write_lease(state_, request));
+  if (find_write_leased_inode(state_, request) != 0) return ErrorCode::kBlocked;
   SHOAL_ASSIGN(const std::optional<Blocker> blocker, find_blocker(state_, request));
   if (blocker || !find_lease_conflicts(state_, request).empty()) return ErrorCode::kBlocked;
   SHOAL_ASSIGN(const auto unattached_ids, find_missing_attachments(state_, request));
@@ -84,7 +89,8 @@ Status SetStateMachine::apply_mutation(const ApplyContext& context) {
   SHOAL_TRY(check_page_lease(state_, request));
   SHOAL_TRY(apply_operation(context));
   SHOAL_TRY(clear_privilege_bits(state_, request, context.outcome));
-  return command.grants_write_lease() ? grant_write_lease(state_, request.session_id(), context.outcome)
+  record_writer(state_, request, context.outcome.attributes());
+  return command.grants_write_lease() ? add_write_mark(state_, request.session_id(), context.outcome)
                                       : Status();
 }
 

@@ -95,6 +95,7 @@ Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id) {
 
 void put_inode(SetState& state, const pb::Inode& inode) {
   put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
+  state.lease_records.record_inode_change(inode.attributes().inode_id());
 }
 
 Status update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update) {

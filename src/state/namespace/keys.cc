@@ -109,6 +109,7 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kBlockRange:
     case Table::kChunk:
     case Table::kDecision:
+    case Table::kLeaseRecord:
     case Table::kWidening:
     case Table::kInode:
     case Table::kFileLocks:

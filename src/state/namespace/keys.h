@@ -22,6 +22,7 @@ enum class Table : char {
   kBlockRange = 'b',          // inode id, end block -> first block
   kChunk = 'c',               // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
   kDecision = 'd',            // slot, transaction id -> Decision
+  kLeaseRecord = 'e',         // inode id, holder id -> LeaseRecord
   kWidening = 'g',            // directory id -> Widening
   kRemovedEntry = 'h',        // directory id, name hash, name, NUL, removal timestamp -> Entry
   kInode = 'i',               // inode id -> Inode
@@ -41,6 +42,7 @@ enum class Table : char {
   kEvictedClient = 'E',  // client id -> empty
   kDetachTime = 'F',     // bucket of the directory id -> timestamp of the last detach
   kImport = 'I',         // move epoch, source set id -> ImportProgress
+  kProxyClient = 'L',    // client id -> LeaseRecord
   kIdentity = 'M',       // -> SetIdentity
   kInodeCount = 'N',     // -> InodeCount
   kOutgoingMove = 'O',   // -> OutgoingMove
@@ -52,14 +54,23 @@ enum class Table : char {
 };
 
 // In key order.
-constexpr std::array kSlotTables = {Table::kBlob,        Table::kBlockRange,
-                                    Table::kChunk,       Table::kDecision,
-                                    Table::kWidening,    Table::kRemovedEntry,
-                                    Table::kInode,       Table::kFileLocks,
-                                    Table::kLeaseMark,   Table::kRemovedNarrowEntry,
-                                    Table::kNarrowEntry, Table::kOrphan,
-                                    Table::kRetry,       Table::kIntent,
-                                    Table::kWideEntry,   Table::kTruncated};
+constexpr std::array kSlotTables = {Table::kBlob,
+                                    Table::kBlockRange,
+                                    Table::kChunk,
+                                    Table::kDecision,
+                                    Table::kLeaseRecord,
+                                    Table::kWidening,
+                                    Table::kRemovedEntry,
+                                    Table::kInode,
+                                    Table::kFileLocks,
+                                    Table::kLeaseMark,
+                                    Table::kRemovedNarrowEntry,
+                                    Table::kNarrowEntry,
+                                    Table::kOrphan,
+                                    Table::kRetry,
+                                    Table::kIntent,
+                                    Table::kWideEntry,
+                                    Table::kTruncated};
 
 struct EntryKeyParts {
   InodeId directory_id = 0;

@@ -3,12 +3,11 @@
 #include <algorithm>
 
 #include "base/common/safety_rule.h"
+#include "protocol/file_cache_rules.h"
 #include "protocol/file_lock_rules.h"
 #include "protocol/lease_names.h"
 #include "state/namespace/blockers.h"
-#include "state/namespace/file_data.h"
 #include "state/namespace/inodes.h"
-#include "state/namespace/stripe_state.h"
 
 namespace shoal {
 namespace {
@@ -91,61 +90,44 @@ void remove_read_mark(SetState& state, const std::string& key) {
   if (mark != nullptr && !is_write_mark(*mark)) state.leases.remove(key);
 }
 
-Status grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome) {
-  const InodeId inode_id = outcome.attributes().inode_id();
-  const std::string key = make_inode_key(inode_id);
-  const pb::StripeState& current = outcome.attributes().stripes();
-  if (session_id == 0 || state.leases.find(key) != nullptr || current.append_pending() ||
-      current.has_open_writes())
-    return {};
-  // Buffered writes would bypass another session's page lease.
-  SHOAL_ASSIGN(const std::optional<pb::Inode> inode, find_inode(state, inode_id));
-  if (inode && inode->page_leases_size() > 1) return {};
-  if (outcome.attributes().has_stripes()) {
-    // The new epoch tells a read that is in progress that a chunk holds buffered writes.
-    SHOAL_TRY(update_inode(state, inode_id, [](pb::Inode& inode) {
-      pb::StripeState& stripes = *inode.mutable_attributes()->mutable_stripes();
-      stripes.set_data_epoch(stripes.data_epoch() + 1);
-    }));
-  }
-  pb::LeaseMark mark;
-  mark.set_marked_at(state.get_clock());
-  mark.set_writer_session_id(session_id);
-  state.leases.put(key, mark);
-  outcome.set_write_lease_id(mark.marked_at());
-  return {};
+std::uint64_t get_sender_id(const pb::SetRequest& request) {
+  if (request.has_retry_id()) return request.retry_id().session_id();
+  return request.session_id() != 0 ? request.session_id() : request.opener_session_id();
 }
 
-bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t lease_id) {
-  const pb::LeaseMark* mark = state.leases.find(make_inode_key(inode_id));
-  return mark != nullptr && is_write_mark(*mark) && mark->marked_at() == lease_id;
+bool has_foreign_write_lease(const SetState& state, InodeId inode_id, std::uint64_t session_id) {
+  const pb::LeaseRecord* record = state.lease_records.find_write_lease(inode_id);
+  return record != nullptr && record->holder_id() != session_id && is_enforced(SafetyRule::kRecallWriteLease);
 }
 
 Status check_write_lease(const SetState& state, const pb::SetRequest& request) {
-  if (request.write_lease_id() == 0 || (!request.has_write_inode() && !request.has_reserve_chunks()) ||
-      holds_write_lease(state, find_written_inode(request), request.write_lease_id())) {
-    return {};
+  if (request.held_write_lease_id() == 0 || !is_enforced(SafetyRule::kRefuseRevokedWriter)) return {};
+  const InodeId inode_id = find_written_inode(request);
+  const pb::LeaseRecord* record = state.lease_records.find_write_lease(inode_id);
+  if (record != nullptr && record->write_lease_id() == request.held_write_lease_id()) return {};
+  return make_error(ErrorCode::kIo,
+                    "buffered writes to inode {} were lost: its write lease was not renewed for {} s",
+                    inode_id, kWriteLeaseTimeout / 1s);
+}
+
+void record_writer(SetState& state, const pb::SetRequest& request, const pb::Attributes& attributes) {
+  const pb::WatchInterest& interest = request.watch_interest();
+  const InodeId inode_id = attributes.inode_id();
+  if (interest.sequences().empty() || !S_ISREG(attributes.mode()) || !state.owns(get_slot(inode_id)) ||
+      (!creates_file(request) && find_written_inode(request) != inode_id))
+    return;
+  pb::LeaseRecord record;
+  record.set_inode_id(inode_id);
+  record.set_holder_id(request.retry_id().session_id());
+  record.set_sequence(interest.sequences(0));
+  record.set_is_writer(true);
+  // Buffered writes would bypass another session's page lease, append or read lease.
+  if (!attributes.has_writable_pages() && !attributes.stripes().append_pending() &&
+      state.leases.find(make_inode_key(inode_id)) == nullptr) {
+    record.set_write_sequence(interest.write_sequence());
+    record.set_write_lease_id(state.get_clock());
   }
-  return Error{ErrorCode::kIo,
-               "buffered writes were lost: the write lease expired and another client used the file"};
-}
-
-Status release_write_lease(SetState& state, const pb::WriteLease& lease) {
-  if (lease.fences_chunks()) return fence_write_lease(state, lease);
-  if (holds_write_lease(state, lease.inode_id(), lease.lease_id()))
-    state.leases.remove(make_inode_key(lease.inode_id()));
-  return {};
-}
-
-Status fence_write_lease(SetState& state, const pb::WriteLease& lease) {
-  if (!holds_write_lease(state, lease.inode_id(), lease.lease_id())) return {};
-  state.leases.remove(make_inode_key(lease.inode_id()));
-  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, lease.inode_id()));
-  if (!inode || !inode->attributes().has_stripes()) return {};
-  SHOAL_TRY(resize_file(state, *inode, inode->attributes().size()));
-  if (lease.fences_chunks()) fence_leased_writes(*inode->mutable_attributes());
-  put_inode(state, *inode);
-  return {};
+  state.lease_records.add_record(record);
 }
 
 }  // namespace shoal

@@ -23,15 +23,14 @@ void mark_record(SetState& state, const pb::MarkRecord& request);
 // The leader has established that no read lease on `key` is valid.
 void remove_read_mark(SetState& state, const std::string& key);
 
-// Write leases exist only in the logs and marks of disk formats 1 to 3.
-
-// Grants a write lease with a successful write, unless the file is marked or being appended to.
-Status grant_write_lease(SetState& state, std::uint64_t session_id, pb::Outcome& outcome);
-[[nodiscard]] bool holds_write_lease(const SetState& state, InodeId inode_id, std::uint64_t lease_id);
-// Fails with kIo if `request` saves buffered writes under a lease that has been fenced.
+// Returns the session whose own write lease does not block `request`, or 0.
+std::uint64_t get_sender_id(const pb::SetRequest& request);
+// True if a session other than `session_id` may have buffered writes to the file.
+bool has_foreign_write_lease(const SetState& state, InodeId inode_id, std::uint64_t session_id);
+// Fails with kIo if `request` saves buffered writes under a lease that has been revoked.
 Status check_write_lease(const SetState& state, const pb::SetRequest& request);
-Status release_write_lease(SetState& state, const pb::WriteLease& lease);
-// Ends the lease of a silent holder, and refuses or hides the writes that it may still send.
-Status fence_write_lease(SetState& state, const pb::WriteLease& lease);
+// Records the watch and the write lease that a successful create or write requests. The leader has removed
+// the request's watch_interest if another session may have an unlogged watch.
+void record_writer(SetState& state, const pb::SetRequest& request, const pb::Attributes& attributes);
 
 }  // namespace shoal

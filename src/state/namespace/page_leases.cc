@@ -189,25 +189,4 @@ Status check_page_lease(SetState& state, const pb::SetRequest& request) {
   return find_page_lease(*inode, request.page_lease_id()) == nullptr ? make_fence_error(inode_id) : Status();
 }
 
-Status list_watcher(SetState& state, const pb::SetRequest& request) {
-  SHOAL_ASSIGN(pb::Inode inode, get_regular_file(state, request.list_watcher().inode_id()));
-  auto& watchers = *inode.mutable_watchers();
-  const auto existing =
-      std::ranges::find(watchers, request.retry_id().session_id(), &pb::Watcher::session_id);
-  if (existing != watchers.end()) {
-    // The session has closed the file and opened it again.
-    if (existing->sequence() > request.retry_id().sequence()) return {};
-    watchers.erase(existing);
-  }
-  if (request.list_watcher().is_listed() && watchers.size() >= kMaxListedWatcherCount) {
-    inode.mutable_attributes()->set_has_unlisted_watchers(true);
-  } else if (request.list_watcher().is_listed()) {
-    pb::Watcher& watcher = *watchers.Add();
-    watcher.set_session_id(request.retry_id().session_id());
-    watcher.set_sequence(request.retry_id().sequence());
-  }
-  put_inode(state, inode);
-  return {};
-}
-
 }  // namespace shoal

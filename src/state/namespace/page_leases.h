@@ -1,5 +1,5 @@
-// Page leases keep shared writable mappings coherent. They and the list of watchers are part of the inode, so
-// they survive failover and migration.
+// Page leases keep shared writable mappings coherent. They are part of the inode, so they survive failover
+// and migration.
 //
 // Invariants: no two leases hold the same page. While a writable lease exists, the attributes have
 // has_writable_pages, and a session reads and changes only the pages that it holds. Changes without a lease
@@ -28,8 +28,5 @@ Status update_lease_of_lock_holder(SetState& state, const pb::SetRequest& reques
 // For a change of content: fails with kWouldBlock if it needs a page lease, and with kLockExpired if its
 // lease has been fenced.
 Status check_page_lease(SetState& state, const pb::SetRequest& request);
-
-// Adds the sender to the file's watchers, or removes it. See server/leases/file_watch_manager.h.
-Status list_watcher(SetState& state, const pb::SetRequest& request);
 
 }  // namespace shoal

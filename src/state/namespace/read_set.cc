@@ -19,7 +19,8 @@ void ReadSet::add_step(const pb::Step& step) {
 }
 
 void ReadSet::add_mirrored_tables() {
-  for (const Table table : {Table::kIntent, Table::kDecision, Table::kLeaseMark, Table::kWidening})
+  for (const Table table : {Table::kIntent, Table::kDecision, Table::kLeaseMark, Table::kLeaseRecord,
+                            Table::kProxyClient, Table::kWidening})
     add_prefix(make_key(table));
 }
 

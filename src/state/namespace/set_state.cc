@@ -50,6 +50,7 @@ Status SetState::load_slot_records() {
   owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
   SHOAL_TRY(transactions.load(owned_slots_));
   SHOAL_TRY(leases.load(owned_slots_));
+  SHOAL_TRY(lease_records.load(owned_slots_));
   widening_directories.clear();
   has_new_widenings = true;
   return scan_owned_records(

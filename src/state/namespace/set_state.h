@@ -13,6 +13,7 @@
 #include "state/namespace/directory_versions.h"
 #include "state/namespace/evicted_clients.h"
 #include "state/namespace/lease_marks.h"
+#include "state/namespace/lease_records.h"
 #include "state/namespace/listing_pins.h"
 #include "state/namespace/slot_growth.h"
 #include "state/namespace/transaction_table.h"
@@ -74,6 +75,7 @@ class SetState {
   TransactionTable transactions;
   ListingPins pins;
   LeaseMarks leases;
+  LeaseRecords lease_records{store};
   EvictedClients evicted_clients{store};
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;

@@ -23,8 +23,7 @@ constexpr std::array kClientMutations{"execute { steps { drop_link: 2 } }",
                                       "set_file_locks { inode_id: 2 locks { is_exclusive: true end: 1 } }",
                                       "slot: 0 resolve { resolutions { sequence: 1 committed: true } }",
                                       "slots { bounds: [0, 1] } detach_directory: 1",
-                                      "announce_move { directory_id: 1 name: 'a' }",
-                                      "release_write_lease { inode_id: 2 }"};
+                                      "announce_move { directory_id: 1 name: 'a' }"};
 
 TEST(RequestValidation, ReadOnlyClientChangesNothing) {
   TestSet set;
@@ -46,7 +45,11 @@ TEST(RequestValidation, InodeReplyHasNoLeaseIdOrSessionId) {
   const InodeId inode_id = set.create_file("file");
   ASSERT_TRUE(set.call("change_page_lease {{ inode_id: {} lease_id: 7 action: START_WRITABLE }}", inode_id)
                   .get_status());
-  ASSERT_TRUE(set.call("list_watcher {{ inode_id: {} is_listed: true }}", inode_id).get_status());
+  ASSERT_TRUE(
+      to_status(set.apply(parse_command(fmt::format("request {{ retry_id {{ session_id: 5 sequence: 1 }} "
+                                                    "list_watcher {{ inode_id: {} is_listed: true }} }}",
+                                                    inode_id)))
+                    .outcome()));
   const pb::Inode inode = set.call("get_inode: {}", inode_id).response.inode();
   EXPECT_TRUE(inode.attributes().has_writable_pages());
   EXPECT_EQ(inode.page_leases_size(), 0);

@@ -41,11 +41,9 @@ TEST_F(SpaceCostTest, OnlyAHoleThatCoversABlockOfDataIsARemoval) {
 
 TEST_F(SpaceCostTest, ChargesTheRecordThatTheStateOfAnOpenFileCopies) {
   add_large_attribute(inode_id);
-  for (const char* request :
-       {"change_page_lease {{ inode_id: {} lease_id: 1 action: START_WRITABLE }}",
-        "change_page_lease {{ inode_id: {} lease_id: 1 action: END }}",
-        "list_watcher {{ inode_id: {} is_listed: true }}", "list_watcher {{ inode_id: {} }}",
-        "set_file_locks {{ inode_id: {} acquired {{}} }}"}) {
+  for (const char* request : {"change_page_lease {{ inode_id: {} lease_id: 1 action: START_WRITABLE }}",
+                              "change_page_lease {{ inode_id: {} lease_id: 1 action: END }}",
+                              "set_file_locks {{ inode_id: {} acquired {{}} }}"}) {
     const SpaceCost cost = estimate_cost(request);
     EXPECT_EQ(cost.space_class, SpaceClass::kRewrite) << request;
     EXPECT_GT(cost.record_bytes, kAttributeSize) << request;

@@ -1,0 +1,34 @@
+#include "server/leases/holder_connections.h"
+
+#include "protocol/protocol_limits.h"
+#include "rpc/message_codec.h"
+#include "state/namespace/leases.h"
+
+namespace shoal {
+
+// Channel::kStream carries no push, and Channel::kBulk delays one.
+void HolderConnections::record_request(ConnectionId connection_id, const pb::SetRequest& request,
+                                       bool has_payloads) {
+  const std::uint64_t session_id = get_sender_id(request);
+  if (session_id == 0 || request.has_read_blobs() || request.has_write_chunk() ||
+      request.read_chunk().chunk_index() != 0)
+    return;
+  ConnectionId& known_id = connection_ids_[session_id];
+  if (known_id == 0 || (!has_payloads && request.read_chunk().length() < kMinBulkContentSize))
+    known_id = connection_id;
+}
+
+bool HolderConnections::push_recall(const pb::Recall& message) {
+  const ConnectionId* connection_id = connection_ids_.find(message.session_id());
+  if (connection_id != nullptr) transport_.push(*connection_id, Service::kClient, encode_message(message));
+  return connection_id != nullptr;
+}
+
+void HolderConnections::announce_successor(std::uint64_t session_id, SetId successor_id) {
+  pb::Recall message;
+  message.set_session_id(session_id);
+  message.set_successor_set_id(successor_id);
+  push_recall(message);
+}
+
+}  // namespace shoal

@@ -1,0 +1,27 @@
+// The connections over which a member can reach sessions. It outlives terms, and followers fill it too, so a
+// new leader can recall the leases that its log names.
+#pragma once
+
+#include "base/common/generation_cache.h"
+#include "proto/set_service.pb.h"
+#include "protocol/placement.h"
+#include "rpc/transport.h"
+
+namespace shoal {
+
+class HolderConnections {
+ public:
+  explicit HolderConnections(Transport& transport) : transport_(transport) {}
+
+  void record_request(ConnectionId connection_id, const pb::SetRequest& request, bool has_payloads);
+  // Pushes `message` to its session_id. Returns false if no connection is known.
+  bool push_recall(const pb::Recall& message);
+  // Asks the session to contact the leader of `successor_id`.
+  void announce_successor(std::uint64_t session_id, SetId successor_id);
+
+ private:
+  Transport& transport_;
+  GenerationCache<std::uint64_t, ConnectionId> connection_ids_{32768};
+};
+
+}  // namespace shoal

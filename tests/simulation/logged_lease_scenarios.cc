@@ -1,0 +1,307 @@
+// Logged watches and write leases: their cost, their inheritance, and their recall and revocation.
+#include "client/cache/file_cache.h"
+#include "client/cache/file_watches.h"
+#include "simulation/failure.h"
+#include "simulation/file_authority.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+
+namespace shoal::simulation {
+namespace {
+
+// Less than the wait for unknown watchers, on any clock.
+constexpr Duration kMaxUndelayedDuration = 600ms;
+
+// An open file, of which a client caches the size and buffers the first bytes.
+class BufferedFile final : public FileCache, public std::enable_shared_from_this<BufferedFile> {
+ public:
+  BufferedFile(Client& client, InodeId inode_id)
+      : client_(client), inode_id_(inode_id), file_(client.open_file(inode_id)) {}
+
+  static BufferedFile& open_file(Simulation& simulation, const ClientConnection& connection,
+                                 InodeId inode_id) {
+    const auto file = std::make_shared<BufferedFile>(connection.client, inode_id);
+    expect_value(simulation.run_task(connection.client.get_watches().start_watch(inode_id, file, {})),
+                 "watch");
+    return *connection.machine.get_process().emplace<std::shared_ptr<BufferedFile>>(file);
+  }
+  void close_file() {
+    client_.get_watches().stop_watch(inode_id_);
+    file_.reset();
+  }
+
+  Task<Status> write_content(std::string content) { return file_->write(0, Bytes(std::move(content))); }
+  [[nodiscard]] bool may_buffer_writes() const { return client_.get_watches().may_buffer_writes(inode_id_); }
+  void buffer_content(std::string content) {
+    expect_true(may_buffer_writes(), "the only watcher has no write lease");
+    buffer_ = std::move(content);
+  }
+  [[nodiscard]] const Status& get_drain_status() const { return drain_status_; }
+  [[nodiscard]] bool is_valid() const { return client_.get_router().get_loop().now() < expiry_time_; }
+  void expect_size(std::uint64_t size) const {
+    expect_true(!is_valid() || attributes_.size == size,
+                "a watcher has an outdated size: size={} expected={}", attributes_.size, size);
+  }
+
+  void add_attributes(const Attributes& attributes) override {
+    if (attributes.version >= attributes_.version) attributes_ = attributes;
+  }
+  Task<> wait_until_applied() override { co_return; }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return false; }
+  void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
+  void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time + kSizeGracePeriod; }
+  Task<> remove_pages(PageRanges /*pages*/) override { co_return; }
+  [[nodiscard]] bool has_buffered_writes() const override { return !buffer_.empty(); }
+  Task<> drain_writes() override {
+    if (buffer_.empty()) co_return;
+    drain_status_ = co_await write_content(buffer_);
+    buffer_.clear();
+  }
+
+ private:
+  Client& client_;
+  InodeId inode_id_;
+  std::unique_ptr<OpenFile> file_;
+  Attributes attributes_;
+  MonotonicTime expiry_time_;
+  std::string buffer_;
+  Status drain_status_;
+};
+
+class LeaseTestBed : public TestBed {
+ public:
+  explicit LeaseTestBed(Simulation& simulation)
+      : TestBed(simulation, generate_cluster_options(simulation, 1, kNeverWideningThreshold), kNoWorkers) {
+    holder.client.get_watches().enable_creation_watches();
+  }
+
+  auto run_call(auto call) { return expect_value(get_simulation().run_task(std::move(call)), "a call"); }
+  BufferedFile& create_held_file() {
+    inode_id = run_call(holder.client.create(location, {})).inode_id;
+    return BufferedFile::open_file(get_simulation(), holder, inode_id);
+  }
+  BufferedFile& open_existing_file() {
+    inode_id = create_unrecorded_file();
+    return BufferedFile::open_file(get_simulation(), holder, inode_id);
+  }
+  void write_content(std::string content) {
+    run_call(get_client().open_file(inode_id)->write(0, Bytes(std::move(content))));
+  }
+  std::string read_content() {
+    return std::string(run_call(get_client().open_file(inode_id)->read(0, 64)).view());
+  }
+  // The first request finds the leader.
+  void expect_undelayed_call(Client& client, const std::function<void()>& call) {
+    run_call(client.get_attributes(inode_id));
+    const Duration start_time = get_simulation().now();
+    call();
+    const Duration duration = get_simulation().now() - start_time;
+    expect_true(duration < kMaxUndelayedDuration, "a write took {} ms", duration / 1ms);
+  }
+
+  const ClientConnection holder = connect_client("holder");
+  const Location location{create_unrecorded_directory(), "file.tmp"};
+  InodeId inode_id = 0;
+};
+
+void run_requests_of_publish(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  test_bed.holder.client.get_watches().enable_write_leases();
+  const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+    expect_true(!packet.request.has_renew_leases() && !packet.request.has_read_chunk() &&
+                    !packet.request.has_acknowledge_recall(),
+                "a publish caused {}", packet.request.ShortDebugString());
+    return 0s;
+  });
+  BufferedFile& file = test_bed.create_held_file();
+  test_bed.run_call(file.write_content("content"));
+  file.close_file();
+  test_bed.run_call(
+      test_bed.holder.client.rename(test_bed.location, {test_bed.location.directory_id, "file"}));
+  simulation.run_for(5s);
+  simulation.get_network().isolate("holder");
+  test_bed.expect_undelayed_call(test_bed.get_client(), [&] { test_bed.write_content("changed"); });
+}
+
+void run_renewals_of_many_watches(Simulation& simulation) {
+  constexpr int kPeriodCount = 20;
+  LeaseTestBed test_bed(simulation);
+  std::vector<BufferedFile*> files(100);
+  for (BufferedFile*& file : files) file = &test_bed.open_existing_file();
+  simulation.run_for(3s);
+  int request_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    expect_true(!packet.request.has_watch_interest(), "the watch of an unchanged file was requested again");
+    request_count += static_cast<int>(packet.is_request(pb::SetRequest::kRenewLeases));
+    return 0s;
+  });
+  simulation.run_for(kPeriodCount * kLeaseRenewalPeriod);
+  expect_true(request_count <= kPeriodCount * 5 / 4, "{} periods had {} renewals", kPeriodCount,
+              request_count);
+  expect_true(std::ranges::all_of(files, &BufferedFile::is_valid), "a watch has expired");
+}
+
+// A successor waits only for a watcher that its log names, and that does not answer.
+void run_writer_across_takeover(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  BufferedFile& file =
+      simulation.get_random().generate_bool() ? test_bed.create_held_file() : test_bed.open_existing_file();
+  simulation.run_for(2s);
+  test_bed.run_call(file.write_content("1"));
+  const ClientConnection watcher = test_bed.connect_client("watcher");
+  const BufferedFile& watched_file = BufferedFile::open_file(simulation, watcher, test_bed.inode_id);
+  const bool is_cut_off = simulation.get_random().generate_bool();
+  if (is_cut_off) {
+    simulation.get_network().isolate("watcher");
+  } else {
+    simulation.run_for(2 * kLeaseRenewalPeriod);
+  }
+  move_file_authority(test_bed, test_bed.inode_id);
+  const auto extend_file = [&] { test_bed.run_call(file.write_content("12")); };
+  if (is_cut_off) {
+    extend_file();
+  } else {
+    // The successor may be the restarted leader, which has no connection to the watcher.
+    test_bed.run_call(watcher.client.get_attributes(test_bed.inode_id));
+    test_bed.expect_undelayed_call(test_bed.holder.client, extend_file);
+  }
+  watched_file.expect_size(2);
+}
+
+void run_unlogged_watch_across_handover(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  simulation.run_for(5s);
+  const BufferedFile& file = test_bed.open_existing_file();
+  Cluster& cluster = test_bed.get_cluster();
+  Node& leader = *cluster.find_leader(1);
+  Cluster::stop_node(leader, [] {});
+  simulation.run_until([&] { return cluster.find_leader(1) != nullptr && cluster.find_leader(1) != &leader; },
+                       1min);
+  test_bed.expect_undelayed_call(test_bed.get_client(), [&] { test_bed.write_content("1"); });
+  file.expect_size(1);
+}
+
+// The write comes when the successor has forgotten the watches that were not requested again.
+void run_write_long_after_takeover(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  const BufferedFile& file = test_bed.open_existing_file();
+  simulation.run_for(3s);
+  move_file_authority(test_bed, test_bed.inode_id);
+  simulation.run_for(4 * kLongWatchTerm);
+  test_bed.write_content("1");
+  expect_true(file.is_valid(), "the watch has expired");
+  file.expect_size(1);
+}
+
+// The watcher learns of the handoff only from a late renewal at the source, and cannot reach the destination.
+void run_renewal_at_former_owner(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  Cluster& cluster = test_bed.get_cluster();
+  const BufferedFile& file = test_bed.open_existing_file();
+  simulation.run_for(simulation.get_random().generate_duration(3s, 4s));
+  bool is_handed_off = false;
+  // The source is not removed before the destination's reply arrives.
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    const pb::ImportBatch& batch = packet.request.import_batch();
+    is_handed_off |=
+        batch.has_handoff() && SlotSet(batch.move().slots()).contains(get_slot(test_bed.inode_id));
+    return is_handed_off && packet.is_reply(pb::SetRequest::kImportBatch) ? 2s : 0s;
+  });
+  const NodeList source_nodes = cluster.list_members(1);
+  test_bed.run_call(cluster.add_servers(1, 0));
+  for (const Node* node : cluster.list_nodes()) {
+    if (std::ranges::count(source_nodes, node) == 0)
+      simulation.get_network().block_link("holder", node->get_address());
+  }
+  test_bed.run_call(cluster.drain_set(1));
+  expect_true(simulation.run_until([&] { return is_handed_off; }, 5min), "the file's slot did not move");
+  test_bed.holder.machine.get_process().get_loop().pause();
+  simulation.run_for(kLeaseRenewalPeriod);
+  test_bed.holder.machine.get_process().get_loop().resume();
+  test_bed.write_content("1");
+  file.expect_size(1);
+}
+
+void run_release_after_next_watch(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kRenewLeases); });
+  test_bed.create_held_file().close_file();
+  gate.expect_packet();
+  gate.open();
+  const BufferedFile& file = BufferedFile::open_file(simulation, test_bed.holder, test_bed.inode_id);
+  simulation.run_for(kLeaseRenewalPeriod);
+  gate.release();
+  simulation.run_for(kLeaseRenewalPeriod);
+  move_file_authority(test_bed, test_bed.inode_id);
+  test_bed.write_content("1");
+  file.expect_size(1);
+}
+
+void run_write_lease_recall(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  Client& client = test_bed.get_client();
+  test_bed.holder.client.get_watches().enable_write_leases();
+  BufferedFile& file = test_bed.create_held_file();
+  const InodeId inode_id = test_bed.inode_id;
+  const std::vector<std::function<std::uint64_t()>> size_reads{
+      [&] { return test_bed.read_content().size(); },
+      [&] { return test_bed.run_call(client.get_attributes(inode_id)).size; },
+      [&] { return test_bed.run_call(client.lookup(test_bed.location)).size; },
+      [&] { return test_bed.run_call(client.set_attributes(inode_id, {.permissions = 0600})).size; },
+      [&] { return test_bed.run_call(client.open_file(inode_id)->append(Bytes("+"))); }};
+  std::string content;
+  for (const auto& read_size : size_reads) {
+    file.buffer_content(content += "xx");
+    if (&read_size == &size_reads.front()) move_file_authority(test_bed, inode_id);
+    expect_true(read_size() == content.size(), "another client missed a buffered write");
+    expect_true(!file.may_buffer_writes(), "the holder kept a recalled write lease");
+    simulation.run_for(3s);
+    test_bed.run_call(file.write_content(content));
+  }
+  file.buffer_content(content += "xx");
+  BufferedFile::open_file(simulation, test_bed.connect_client("watcher"), inode_id)
+      .expect_size(content.size());
+  simulation.run_for(3s);
+  test_bed.run_call(file.write_content(content));
+  expect_true(!file.may_buffer_writes(), "one of two watchers got a write lease");
+}
+
+void run_write_lease_revocation(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  test_bed.holder.client.get_watches().enable_write_leases();
+  BufferedFile& file = test_bed.create_held_file();
+  file.buffer_content("kept");
+  simulation.get_network().isolate("holder");
+  simulation.run_for(3 * kWriteLeaseTimeout);
+  simulation.get_network().heal();
+  simulation.run_for(40s);
+  expect_true(test_bed.read_content() == "kept", "a write lease was revoked without a conflict");
+
+  test_bed.run_call(file.write_content("kept"));
+  file.buffer_content("lost");
+  simulation.get_network().isolate("holder");
+  const Duration start_time = simulation.now();
+  move_file_authority(test_bed, test_bed.inode_id);
+  test_bed.write_content("next");
+  const Duration delay = simulation.now() - start_time;
+  expect_true(delay >= kWriteLeaseTimeout * 3 / 4, "the write lease was revoked after {} ms", delay / 1ms);
+  simulation.get_network().heal();
+  expect_true(simulation.run_until([&] { return !file.has_buffered_writes(); }, 1min),
+              "the holder did not drain");
+  expect_true(test_bed.read_content() == "next", "a revoked holder replaced a later write");
+  expect_code(file.get_drain_status(), ErrorCode::kIo, "the drain");
+}
+
+const DirectedScenarios kScenarios{{"requests-of-publish", run_requests_of_publish},
+                                   {"renewals-of-many-watches", run_renewals_of_many_watches},
+                                   {"writer-across-takeover", run_writer_across_takeover},
+                                   {"unlogged-watch-across-handover", run_unlogged_watch_across_handover},
+                                   {"write-long-after-takeover", run_write_long_after_takeover},
+                                   {"renewal-at-former-owner", run_renewal_at_former_owner},
+                                   {"release-after-next-watch", run_release_after_next_watch},
+                                   {"write-lease-recall", run_write_lease_recall},
+                                   {"write-lease-revocation", run_write_lease_revocation}};
+
+}  // namespace
+}  // namespace shoal::simulation
