@@ -63,6 +63,26 @@ A scan's system calls cost 32 µs of CPU for each process, whatever its threads.
 
 Also not built: a `rename` by the own thread, which would queue for the mutex. It needs write permission and a writable mount, so the lookup would have to stay beside it.
 
+## Moves that waited for each other
+
+In the promise checker, `..` took up to 70 s. Timers in the mount showed where a move's time went: one of 13.6 s waited 12.9 s for other moves.
+Only one plan ran at a time, and a contended one repeated its lookup for 2 s. Each success also released the paused renames, so the next plan waited for the mutex's queue again.
+The first guess, a path that changes during every fetch, was wrong: most fetches took under 0.2 s.
+
+Plans that move only their last node now run concurrently unless they share that node or its location, and renames pause while any of them is contended.
+The first version ran a plan alone if its new parent had no node yet, which left `blocked-moves-delay-other-move` at 23.7 s, against 23.5 s before. Such a plan now moves the ancestors first.
+
+The longest call during a fault, in seconds, on 8 cores that other jobs shared. Each column is one run:
+
+| Fault | Serial plans | First version |
+|---|--:|--:|
+| `kill-all-leaders` | 5.6 | 2.7 |
+| `no-majority` | 10.8 | 6.0 |
+| `pause-config-leader` | 4.6 | 1.9 |
+
+The 70 s did not recur: with a second checker on the same cores, serial plans took up to 25.6 s. Two concurrent checkers with the final version took up to 20.2 s, at a load average of up to 220 instead of 130.
+Those calls were not traced. A move still waits for every rename that is queued for the mutex, and a rename can pause at each component of its paths.
+
 ## A caller that moves the dentry late
 
 Once in 2.3 million calls on saturated cores, the promise checker saw `..` lead to the old parent, 10 to 30 ms after another client had seen the rename.
