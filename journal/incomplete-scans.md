@@ -21,11 +21,13 @@ The design was at fault too: three replicas protected nothing, because the leade
 | `load_extents`, then hole punching | Blobs destroyed on one replica | The segment's live bytes | `hole-punching-with-omission` |
 | `load_usage_table`, then the deletion of segments | The same | A lookup for each other file | `startup-with-omission` |
 | A rebuild or a replacement | Nothing: a copy's digest has no vote | Unchanged | `rebuild-with-omission` |
+| A rebuild while the third member is down | Two replicas confirm an absence, and a replacement spreads it to the third | `KeyChecksum` | `only-source-with-omission` |
+| A listing of a narrow directory | A program acts on the absence | `entry_count` | `narrow-listing-with-omission` |
 | `rmdir` of a narrow directory | Nothing: it reads `entry_count` | Unchanged | |
 | Other scans in `apply`: purges, discards, trims, block maps | One replica diverges, and is replaced | Unchanged | |
 | The leader's scans for garbage | Garbage stays longer | Unchanged | |
 
-Each scenario of a new check loses data if its `SafetyRule` is disabled.
+Each scenario of a check with a `SafetyRule` loses data if that is disabled.
 
 ## Options for moves
 
@@ -55,10 +57,22 @@ If that key is not cached, the lookup blocks the event loop.
 
 An inconsistent segment is kept, and does not stop its member. If the counter were wrong by a bug, all three members would stop.
 
+## Options for rebuilds
+
+| Option | Verdict |
+|---|---|
+| Wait for the third member's digest | Not built. A set that has lost that member could never be rebuilt |
+| A count of keys | Not built. An omitted tombstone would hide an omitted key |
+| A checksum of keys and values | Not built. Each overwrite would need its old value |
+| **A sum of the keys' hashes, stored with each batch** | No work on the event loop. The background writer looks up a key only if no read has shown whether it exists. Its cost was not measured |
+
+The sum covers the stored index and not the write buffers, so a checkpoint adds up the keys below the buffers. Its cursor carries the partial sum, and a repeated batch is verified like the first.
+A mismatch fails the rebuild and stops no member. `move-after-rebuild-with-omission` now removes the leader's sum, since its rebuild would otherwise fail.
+
 ## What remains
 
-- A leader with a faulty scan can return an incomplete listing. A program may act on it.
-- While the third member is down, one that was rebuilt from the faulty member can confirm an absence. Refusing that would stop `rmdir` and the recovery of transactions.
-- If the third member is then replaced, all three have the omission. A rebuild has no second replica to compare with, and no counter covers all records.
-- If an omission persists and a rebuild has copied it, the set's state is disputed, and it serves nothing. The complete member keeps its data.
+- The listing of a wide directory, or of several pages, has no count to compare with. It would need one for each directory and slot, at each pinned snapshot.
+- The sum misses an outdated value. An index of an earlier format gets it from the migration's scan, and later keys are unprotected until then.
+- In those cases a member that was rebuilt from the faulty one can confirm an absence while the third is down, and a replacement of the third spreads the omission.
+- A set whose only source fails the check stays without a second member, and only the log of the rebuild says why.
 - A move that an earlier release has already handed off finishes without a checksum.

@@ -46,7 +46,7 @@ void AppliedState::freeze() {
   index_.freeze(position_.index);
 }
 
-std::shared_ptr<IndexReader> AppliedState::create_snapshot() {
+LayeredSnapshot AppliedState::create_snapshot() {
   freeze();
   return index_.create_snapshot();
 }

@@ -28,7 +28,7 @@ class AppliedState {
   void limit_buffered_writes();
 
   // Returns the current state, for use on any thread. Acquire a pin to read its blobs.
-  std::shared_ptr<IndexReader> create_snapshot();
+  LayeredSnapshot create_snapshot();
   // Stores `point` atomically with the current state. get_index().flush() then makes both durable.
   void store_recovery_point(const pb::RecoveryPoint& point);
 

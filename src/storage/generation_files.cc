@@ -5,7 +5,6 @@
 
 #include "base/common/escape.h"
 #include "storage/applied_state.h"
-#include "storage/index/index_keys.h"
 #include "storage/index/record_checksum.h"
 #include "storage/legacy/checksum_migration.h"
 #include "storage/log/log_recovery.h"
@@ -80,6 +79,7 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
                         escape_name(record.key));
     }
     last_key_ = record.key;
+    key_checksum_.add_key(record.key);
     if (record.is_damaged) ++damaged_blob_count_;
     if (is_blob_key(record.key)) {
       const auto size = static_cast<std::uint32_t>(record.content.size());
@@ -118,6 +118,7 @@ Status GenerationBuilder::finish(const AppliedPosition& position) {
   for (const auto& [segment_id, usage] : usage_table_)
     writes.emplace_back(make_usage_key(segment_id), encode_usage(usage));
   writes.emplace_back(kChecksummedIndexKey, "");
+  writes.emplace_back(kKeyChecksumKey, encode_key_checksum(key_checksum_));
   writes.emplace_back(kAppliedRecordKey, encode_applied_position(position));
   writes.emplace_back(kRecoveryPointKey,
                       make_empty_recovery_point(0, position.index, position.term).SerializeAsString());

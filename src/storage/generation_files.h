@@ -4,6 +4,8 @@
 #include <absl/functional/function_ref.h>
 
 #include "storage/blob/blob_catalog.h"
+#include "storage/index/index_keys.h"
+#include "storage/index/key_checksum.h"
 #include "storage/log/log_directory.h"
 #include "storage/log/segment_allocator.h"
 
@@ -46,6 +48,7 @@ class GenerationBuilder {
   SegmentPosition pack_end_{kFirstPackId, 0};
   UsageTable usage_table_;
   std::optional<std::string> last_key_;
+  KeyChecksum key_checksum_{.end_key = std::string(kFirstLocalKey)};
   std::uint64_t damaged_blob_count_ = 0;
 };
 

@@ -21,9 +21,9 @@ Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<
                                         std::string first_key, ScrubReport& report) {
   AppliedState& state = generation->get_state();
   const ReadPin pin = state.get_pins().acquire_pin();
-  SHOAL_CO_ASSIGN(StateBatch batch,
-                  co_await generation->read_batch(state.create_snapshot(), std::move(first_key), kBatchBytes,
-                                                  BatchContent::kBlobsFromDisk));
+  SHOAL_CO_ASSIGN(StateBatch batch, co_await generation->read_batch(state.create_snapshot().create_reader(),
+                                                                    std::move(first_key), kBatchBytes,
+                                                                    BatchContent::kBlobsFromDisk));
   std::uint64_t blob_count = 0;
   for (const StateRecord& record : batch.records) {
     if (!record.location) continue;

@@ -5,6 +5,7 @@
 #include "simulation/set_traffic.h"
 #include "state/namespace/keys.h"
 #include "storage/index/index_keys.h"
+#include "storage/index/key_checksum.h"
 
 namespace shoal::simulation {
 namespace {
@@ -174,37 +175,76 @@ void run_rebuild_with_omission(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// A member is rebuilt from the faulty leader while the third is down, and so has the same checksum.
-void run_move_after_rebuild_with_omission(Simulation& simulation) {
-  ClusterOptions options = generate_options(simulation, 2, kNeverWideningThreshold);
-  options.storage.min_segment_bytes = options.storage.max_segment_bytes = 256 * kKiB;
-  options.storage.max_retained_log_bytes = 32 * kKiB;
-  options.spare_count = 0;
-  TestBed test_bed(simulation, options, kNoWorkers);
-  const InodeId directory_id = test_bed.create_directory_on_set(kSetId).second;
-  Node& leader = restart_set(test_bed);
-  Cluster& cluster = test_bed.get_cluster();
-  NodeList followers = cluster.list_members(kSetId);
-  std::erase(followers, &leader);
-  Cluster::stop_node(*followers[0], [] {});
-  for (int index = 0; index < 8; ++index)
-    test_bed.create_file({directory_id, std::to_string(index)}, S_IFREG, std::string(256 * kKiB, 'x'));
-  simulation.run_for(kSettlingTime);
-  Cluster::stop_node(*followers[1], [] {});
-  simulation.run_for(kSettlingTime);
-  hide_keys(leader, make_key(Table::kNarrowEntry));
-  cluster.start_node(*followers[0]);
-  simulation.run_for(kSettlingTime);
-  expect_value(simulation.run_task(cluster.drain_set(kSetId)), "drain_set");
-  expect_true(wait_for_warning(test_bed, "no independent voter has confirmed"),
-              "a copy of the leader confirmed the checksum of a move");
-}
-
-ClusterOptions generate_segment_options(Simulation& simulation) {
-  ClusterOptions options = generate_options(simulation, 1, kNeverWideningThreshold);
+ClusterOptions generate_segment_options(Simulation& simulation, std::size_t set_count = 1) {
+  ClusterOptions options = generate_options(simulation, set_count, kNeverWideningThreshold);
   options.storage.min_segment_bytes = options.storage.max_segment_bytes = 256 * kKiB;
   options.storage.max_retained_log_bytes = 32 * kKiB;
   return options;
+}
+
+// The leader omits entries, one stopped follower needs a rebuild, and the other has every record.
+struct SetWithFaultyLeader {
+  explicit SetWithFaultyLeader(Simulation& simulation)
+      : test_bed(simulation, generate_options_without_spare(simulation), kNoWorkers),
+        directory_id(test_bed.create_directory_on_set(kSetId).second),
+        leader(restart_set(test_bed)),
+        followers(test_bed.get_cluster().list_members(kSetId)) {
+    std::erase(followers, &leader);
+    Cluster::stop_node(*followers[0], [] {});
+    for (int index = 0; index < 8; ++index)
+      test_bed.create_file({directory_id, std::to_string(index)}, S_IFREG, std::string(256 * kKiB, 'x'));
+    simulation.run_for(kSettlingTime);
+    Cluster::stop_node(*followers[1], [] {});
+    simulation.run_for(kSettlingTime);
+    hide_keys(leader, make_key(Table::kNarrowEntry));
+  }
+
+  static ClusterOptions generate_options_without_spare(Simulation& simulation) {
+    ClusterOptions options = generate_segment_options(simulation, 2);
+    options.spare_count = 0;
+    return options;
+  }
+
+  TestBed test_bed;
+  InodeId directory_id;
+  Node& leader;
+  NodeList followers;
+};
+
+// A member is rebuilt from the faulty leader while the third is down, and so has the same move checksum.
+// The leader's index has no key checksum, as just after an upgrade.
+void run_move_after_rebuild_with_omission(Simulation& simulation) {
+  SetWithFaultyLeader set(simulation);
+  Cluster& cluster = set.test_bed.get_cluster();
+  for (auto& [name, index] : set.leader.machine.get_disk_image().get_indexes())
+    expect_value(index->write(std::array{IndexWrite{storage::kKeyChecksumKey, {}}}), "removing the checksum");
+  cluster.start_node(*set.followers[0]);
+  simulation.run_for(kSettlingTime);
+  expect_value(simulation.run_task(cluster.drain_set(kSetId)), "drain_set");
+  expect_true(wait_for_warning(set.test_bed, "no independent voter has confirmed"),
+              "a copy of the leader confirmed the checksum of a move");
+}
+
+// The faulty leader is the only source of a rebuild. The third member then loses its disk.
+void run_rebuild_from_only_source_with_omission(Simulation& simulation) {
+  SetWithFaultyLeader set(simulation);
+  Cluster& cluster = set.test_bed.get_cluster();
+  cluster.start_node(*set.followers[0]);
+  simulation.run_for(kSettlingTime);
+  Cluster::erase_disk(*set.followers[1]);
+  cluster.start_node(*set.followers[1]);
+  simulation.run_for(kSettlingTime);
+  hide_keys(set.leader, "");
+  set.test_bed.verify_convergence();
+}
+
+void run_narrow_listing_with_omission(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 1, kNeverWideningThreshold), kNoWorkers);
+  test_bed.create_file({kRootInodeId, "file"});
+  Node& leader = restart_set(test_bed);
+  hide_keys(leader, make_key(Table::kNarrowEntry));
+  const Operation& listing = test_bed.run_operation({.type = kList, .inode_id = kRootInodeId});
+  expect_true(listing.code == ErrorCode::kIo, "expected an I/O error: {}", listing.describe());
 }
 
 constexpr int kBulkFileCount = 16;
@@ -262,6 +302,8 @@ const DirectedScenarios kScenarios{{"move-with-persistent-omission", run_move_wi
                                    {"move-with-transient-omission", run_move_with_transient_omission},
                                    {"move-after-rebuild-with-omission", run_move_after_rebuild_with_omission},
                                    {"rebuild-with-omission", run_rebuild_with_omission},
+                                   {"only-source-with-omission", run_rebuild_from_only_source_with_omission},
+                                   {"narrow-listing-with-omission", run_narrow_listing_with_omission},
                                    {"widening-with-omission", run_widening_with_omission},
                                    {"rmdir-with-omission", run_directory_removal_with_omission},
                                    {"chunk-sweep-with-omission", run_chunk_sweep_with_hidden_inode},

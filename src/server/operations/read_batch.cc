@@ -76,6 +76,7 @@ class BatchReader {
                             entries.emplace_back(parse_entry_key(key).name, parse_record<pb::Entry>(value));
                             return true;
                           }));
+    if (entries.size() < entry_count) return {};  // The client's own listing reports the omission.
     pb::EntryName name;
     name.set_directory_id(directory.inode_id());
     for (const auto& [entry_name, entry] : entries) {

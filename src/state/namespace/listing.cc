@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <tuple>
+#include <utility>
 #include <vector>
 
 #include "base/common/safety_rule.h"
@@ -167,11 +168,14 @@ Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb:
     page.set_snapshot_timestamp(state.get_clock());
     return {};
   }
-  return scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
-                     [&](std::string_view key, std::string_view value) {
-                       add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
-                       return true;
-                     });
+  SHOAL_TRY(scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
+                        [&](std::string_view key, std::string_view value) {
+                          add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
+                          return true;
+                        }));
+  if (std::cmp_greater_equal(page.inode_ids_size(), directory.directory().entry_count())) return {};
+  return make_error(ErrorCode::kIo, "the scan of directory {} found {} entries, but its entry_count is {}",
+                    directory.inode_id(), page.inode_ids_size(), directory.directory().entry_count());
 }
 
 Result<pb::DirectoryShare> describe_directory_share(SetState& state, InodeId directory_id,

@@ -186,12 +186,13 @@ bool BufferedIndex::can_write_layers() const {
   return !context_.has_failed && !(is_log_stopped_ && needs_log_sync());
 }
 
-std::shared_ptr<IndexReader> BufferedIndex::create_snapshot() {
-  return create_verifying_reader(
-      create_layered_reader({layers_.begin(), layers_.end() - 1}, index_->create_snapshot()));
+LayeredSnapshot BufferedIndex::create_snapshot() {
+  return {LayerStack(layers_.begin(), layers_.end() - 1), index_->create_snapshot()};
 }
 
 Task<> BufferedIndex::write_frozen_layers() {
+  // A write that has failed may have been stored, so its repetition must not compute the checksum again.
+  const auto batch = std::make_shared<LayerBatch>();
   while (can_write_layers()) {
     if (layers_.size() == 1) {
       co_await layer_frozen_.wait();
@@ -201,9 +202,16 @@ Task<> BufferedIndex::write_frozen_layers() {
       co_await log_synced_.wait();
       continue;
     }
-    const Status status = co_await context_.run_on_disk(
-        DiskQueue::kBackground,
-        [layer = layers_.front(), index = index_] { return write_layer(*layer, *index); });
+    Future<Status> job = context_.run_on_disk(DiskQueue::kBackground,
+                                              [layer = layers_.front(), index = index_, batch]() -> Status {
+                                                if (batch->writes.empty()) {
+                                                  SHOAL_ASSIGN(*batch, prepare_layer_batch(*layer, *index));
+                                                }
+                                                SHOAL_TRY(index->write(batch->writes));
+                                                *batch = {};
+                                                return {};
+                                              });
+    const Status status = co_await job;
     if (status) {
       layers_.erase(layers_.begin());
       frozen_indexes_.pop_front();

@@ -45,7 +45,7 @@ class BufferedIndex {
   // Reports that the log syncs nothing more. A flush that needs a sync then fails.
   void handle_stopped_log();
   // Returns the state as of the last freeze, for use on any thread.
-  std::shared_ptr<IndexReader> create_snapshot();
+  LayeredSnapshot create_snapshot();
   // Makes the state as of the last freeze durable. Any failure but kNoSpace is fatal.
   Task<Status> flush();
 

@@ -1,5 +1,8 @@
 #include "storage/index/layer_stack.h"
 
+#include "storage/index/key_checksum.h"
+#include "storage/index/record_checksum.h"
+
 namespace shoal::storage {
 namespace {
 
@@ -91,25 +94,32 @@ Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_vie
   return {};
 }
 
-Status write_layer(const WriteLayer& layer, Index& index) {
+Result<LayerBatch> prepare_layer_batch(const WriteLayer& layer, IndexReader& index) {
+  SHOAL_ASSIGN(KeyChecksum checksum, load_key_checksum(index));
   const std::vector<OrderedKey> keys = layer.sort_writes();
-  std::vector<IndexWrite> batch;
-  batch.reserve(keys.size());
+  LayerBatch batch;
+  batch.writes.reserve(keys.size() + 1);
   for (const OrderedKey& key : keys) {
     const BufferedWrite& write = *key.write;
-    if (!write.value && write.lower_state == LowerState::kUnknown) {
-      // A filter probe is cheaper than a tombstone, which later scans would have to skip.
+    bool is_stored = write.lower_state != LowerState::kAbsent;
+    const bool is_uncertain = is_stored && write.lower_state != LowerState::kPresent;
+    // A filter probe is cheaper than a tombstone, which later scans would have to skip.
+    const bool may_avoid_tombstone = !write.value && write.lower_state == LowerState::kUnknown;
+    if (may_avoid_tombstone || (is_uncertain && checksum.covers_key(write.key))) {
       SHOAL_ASSIGN(const std::optional<std::string> stored_value, index.get(write.key));
-      if (!stored_value) continue;
+      is_stored = stored_value.has_value();
     }
-    batch.push_back({write.key, write.value});
+    if (write.value && !is_stored) checksum.add_key(write.key);
+    if (!write.value && is_stored) checksum.remove_key(write.key);
+    if (write.value || is_stored) batch.writes.push_back({write.key, write.value});
   }
-  return index.write(batch);
+  batch.key_checksum = std::make_unique<std::string>(encode_key_checksum(checksum));
+  batch.writes.push_back({kKeyChecksumKey, *batch.key_checksum});
+  return batch;
 }
 
-std::shared_ptr<IndexReader> create_layered_reader(LayerStack layers,
-                                                   std::shared_ptr<IndexReader> index_snapshot) {
-  return std::make_shared<LayeredReader>(std::move(layers), std::move(index_snapshot));
+std::shared_ptr<IndexReader> LayeredSnapshot::create_reader() const {
+  return create_verifying_reader(std::make_shared<LayeredReader>(layers, index));
 }
 
 }  // namespace shoal::storage

@@ -23,11 +23,22 @@ Result<std::optional<std::string>> get_from_layers(const LayerStack& layers, Ind
 Status scan_layers(const LayerStack& layers, IndexReader& index, std::string_view begin, std::string_view end,
                    ScanVisitor visitor);
 
-// Writes `layer` atomically. Requires that the layers below it are written. Blocks.
-Status write_layer(const WriteLayer& layer, Index& index);
+struct LayerBatch {
+  std::vector<IndexWrite> writes;  // They refer to the layer and to `key_checksum`.
+  std::unique_ptr<std::string> key_checksum;
+};
 
-// Returns a thread-safe reader of immutable `layers` on top of `index_snapshot`.
-std::shared_ptr<IndexReader> create_layered_reader(LayerStack layers,
-                                                   std::shared_ptr<IndexReader> index_snapshot);
+// Returns the writes of `layer` and of the new KeyChecksum. Requires that the layers below it are written,
+// and that no write of `layer` was attempted. Blocks.
+Result<LayerBatch> prepare_layer_batch(const WriteLayer& layer, IndexReader& index);
+
+// Immutable layers on top of a snapshot of the index.
+struct LayeredSnapshot {
+  // Returns a thread-safe reader of the verified values.
+  [[nodiscard]] std::shared_ptr<IndexReader> create_reader() const;
+
+  LayerStack layers;
+  std::shared_ptr<IndexReader> index;
+};
 
 }  // namespace shoal::storage

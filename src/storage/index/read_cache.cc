@@ -27,7 +27,7 @@ std::optional<LowerState> ReadCache::remove_read(HashedKey key) {
   const Read* const read = find_read(key);
   if (read == nullptr) return std::nullopt;
   tags_[key.hash % kSlotCount] = 0;
-  return read->is_present ? LowerState::kProbablyPresent : LowerState::kAbsent;
+  return read->is_present ? LowerState::kPresent : LowerState::kAbsent;
 }
 
 }  // namespace shoal::storage

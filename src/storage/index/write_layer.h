@@ -23,7 +23,7 @@
 namespace shoal::storage {
 
 // What is known about a key in the layers and the index below a write.
-enum class LowerState : std::uint8_t { kAbsent, kUnknown, kProbablyPresent };
+enum class LowerState : std::uint8_t { kAbsent, kUnknown, kProbablyPresent, kPresent };
 
 struct BufferedWrite {
   std::string_view key;

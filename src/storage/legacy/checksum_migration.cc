@@ -1,6 +1,7 @@
 #include "storage/legacy/checksum_migration.h"
 
 #include "storage/index/index_keys.h"
+#include "storage/index/key_checksum.h"
 #include "storage/index/record_checksum.h"
 #include "storage/space/space_monitor.h"
 
@@ -137,9 +138,16 @@ Result<bool> MigratingIndex::migrate_batch(std::uint64_t max_bytes) {
   }));
   const bool is_last = next_cursor == kFirstLocalKey;
   std::vector<IndexWrite> batch;
-  batch.reserve(records.size() + 2);
+  batch.reserve(records.size() + 3);
   for (const auto& [key, record] : records) batch.push_back({key, record});
   batch.push_back({kCursorKey, next_cursor});
+  SHOAL_ASSIGN(KeyChecksum key_checksum, load_key_checksum(*snapshot));
+  if (key_checksum.end_key == cursor) {
+    key_checksum.end_key = next_cursor;
+    for (const auto& [key, record] : records) key_checksum.add_key(key);
+  }
+  const std::string encoded_checksum = encode_key_checksum(key_checksum);
+  batch.push_back({kKeyChecksumKey, encoded_checksum});
   if (is_last) batch.push_back({kChecksummedIndexKey, ""});
   {
     const std::scoped_lock lock(mutex_);

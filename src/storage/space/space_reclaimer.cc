@@ -80,7 +80,7 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   pass_garbage_bytes_ = sum_new_garbage(candidates);
   was_busy_at_pass_start_ = allocator_.is_busy();
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
-  const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot();
+  const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot().create_reader();
   reader_epoch_ = state_.get_pins().end_epoch();
   if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion) && !co_await state_.get_index().flush())
     co_return false;

@@ -42,6 +42,24 @@ TEST_F(EngineCheckpointTest, TransfersTheStateAtOneIndexWhileTheSourceChanges) {
   EXPECT_EQ(target.get_machine().get_disk_image().get_indexes().size(), 1U);
 }
 
+TEST_F(EngineCheckpointTest, TransferFailsIfTheScanOmitsAKey) {
+  EngineFixture copy(simulation_, "copy");
+  const std::unique_ptr<Checkpoint> complete = engine_->create_checkpoint();
+  ASSERT_TRUE(simulation_.run_task(copy.receive_checkpoint(*complete)->commit(complete->get_position())));
+  simulation_.run_for(2s);
+
+  EngineFixture target(simulation_, "target");
+  for (EngineFixture* source : {&engine_, &copy}) {
+    for (auto& [name, index] : source->get_machine().get_disk_image().get_indexes())
+      index->hide_keys("key", /*affects_lookups=*/true);
+    const std::unique_ptr<Checkpoint> checkpoint = (*source)->create_checkpoint();
+    const auto installer = simulation_.run_task(target->create_installer());
+    EXPECT_EQ(simulation_.run_task(transfer_checkpoint(*checkpoint, **installer)).code(),
+              ErrorCode::kCorruption);
+    EXPECT_FALSE(source->get_fatal_error());
+  }
+}
+
 TEST_F(EngineCheckpointTest, PowerLossDuringCommitLeavesTheOldOrTheNewState) {
   const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
   const KeyValues old_state{{"Bold", "content"}};

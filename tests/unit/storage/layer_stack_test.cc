@@ -5,6 +5,8 @@
 #include <map>
 
 #include "simulator/simulated_index.h"
+#include "storage/index/index_keys.h"
+#include "storage/index/key_checksum.h"
 
 namespace shoal::storage {
 namespace {
@@ -33,9 +35,20 @@ void write_random_key(simulator::Random& random, WriteLayer& layer, Model& model
   }
 }
 
+KeyChecksum scan_key_checksum(IndexReader& index) {
+  KeyChecksum checksum{.end_key = std::string(kFirstLocalKey)};
+  EXPECT_TRUE(index.scan("", kFirstLocalKey, [&](std::string_view key, std::string_view /*value*/) {
+    checksum.add_key(key);
+    return true;
+  }));
+  return checksum;
+}
+
 TEST(LayerStackTest, MatchesAMap) {
   simulator::Random random(1);
   simulator::SimulatedIndex index;
+  const std::string empty_checksum = encode_key_checksum(scan_key_checksum(index));
+  ASSERT_TRUE(index.write(std::array{IndexWrite{kKeyChecksumKey, empty_checksum}}));
   Model model;
   auto active_layer = std::make_shared<WriteLayer>();
   LayerStack layers{active_layer};
@@ -44,7 +57,8 @@ TEST(LayerStackTest, MatchesAMap) {
       write_random_key(random, *active_layer, model);
     if (random.generate_bool(0.03)) layers.push_back(active_layer = std::make_shared<WriteLayer>());
     if (layers.size() > 1 && random.generate_bool(0.04)) {
-      ASSERT_TRUE(write_layer(*layers.front(), index));
+      ASSERT_TRUE(index.write(prepare_layer_batch(*layers.front(), index)->writes));
+      ASSERT_EQ(load_key_checksum(index)->sum, scan_key_checksum(index).sum);
       layers.erase(layers.begin());
     }
 

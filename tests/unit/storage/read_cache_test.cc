@@ -14,7 +14,7 @@ TEST(ReadCacheTest, DistinguishesAbsentEmptyAndUnknownKeys) {
   EXPECT_EQ(cache.find_read(HashedKey("absent"))->get_value(), std::nullopt);
   EXPECT_EQ(cache.find_read(HashedKey("empty"))->get_value(), "");
   EXPECT_EQ(cache.remove_read(HashedKey("absent")), LowerState::kAbsent);
-  EXPECT_EQ(cache.remove_read(HashedKey("empty")), LowerState::kProbablyPresent);
+  EXPECT_EQ(cache.remove_read(HashedKey("empty")), LowerState::kPresent);
   EXPECT_EQ(cache.remove_read(HashedKey("empty")), std::nullopt);
 }
 
