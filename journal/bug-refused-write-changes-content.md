@@ -14,6 +14,5 @@ Found by a model that tested full sets independently, with `storage/refused-writ
 |---|---|
 | `shoal_pwrite` | Its header promises the full length, and allows any part to be written after a failure. A short count would make existing programs lose data silently. Writing the old bytes back needs space too, and would undo other clients' writes. A check before the write races with other writers. No effect at all needs a logged reservation on every set that survives failovers and moves, which is not built |
 | An asynchronous direct write of several requests | `fuse_aio_complete` reports any request's error for the whole call |
-| A write across the end of a large file is fenced, and its repetition is refused | The part below the end is already visible. From reading only |
 
 **Tests.** That script, and `storage/short-write-on-full-set`. `verdicts-space.md` has the verdicts on what remains.

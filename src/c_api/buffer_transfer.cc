@@ -30,8 +30,9 @@ Task<Status> write_from_buffer(OpenFile& file, std::uint64_t offset, std::string
                                MonotonicTime call_start_time) {
   while (!content.empty()) {
     const std::size_t length = get_transfer_size(offset, content.size());
-    SHOAL_CO_TRY(
-        co_await file.write_part(offset, Bytes(std::string(content.substr(0, length))), call_start_time));
+    const Bytes part(std::string(content.substr(0, length)));
+    SHOAL_CO_ASSIGN(const std::size_t written_size, co_await file.write_part(offset, part, call_start_time));
+    if (written_size < length) co_return ErrorCode::kNoSpace;
     offset += length;
     content.remove_prefix(length);
   }
@@ -43,11 +44,12 @@ Task<Result<std::size_t>> write_prefix_from_buffer(OpenFile& file, std::uint64_t
   std::size_t written_size = 0;
   while (written_size < content.size()) {
     const std::uint64_t position = offset + written_size;
-    const std::string_view part = content.substr(written_size, kChunkSize - position % kChunkSize);
-    const Status status = co_await write_from_buffer(file, position, part, call_start_time);
-    if (status.code() == ErrorCode::kNoSpace && written_size != 0) break;
-    SHOAL_CO_TRY(status);
-    written_size += part.size();
+    const Bytes part(std::string(content.substr(written_size, kChunkSize - position % kChunkSize)));
+    const Result<std::size_t> length = co_await file.write_part(position, part, call_start_time);
+    if (length.code() == ErrorCode::kNoSpace && written_size != 0) break;
+    SHOAL_CO_TRY(length);
+    written_size += *length;
+    if (*length < part.size()) break;
   }
   co_return written_size;
 }

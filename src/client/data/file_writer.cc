@@ -237,8 +237,14 @@ Task<Result<pb::Outcome>> FileWriter::modify_stripes(Modification modification) 
       outcome = timely.error();
     if (outcome.code() != ErrorCode::kStaleDataEpoch) {
       // If this fails too, the inode's leader fences the write after a timeout.
-      static_cast<void>(
-          co_await reserve_chunks({}, {}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch()));
+      const Result<pb::Outcome> fence =
+          co_await reserve_chunks({}, {}, pb::ReserveChunks::PURPOSE_ABANDON, stripes.data_epoch());
+      if (outcome.code() != ErrorCode::kNoSpace || is_hole || modification.offset < kChunkSize)
+        co_return outcome;
+      SHOAL_CO_TRY(fence);
+      ranges = list_unapplied_ranges(ranges, statuses, fence->offset());
+      applied_length_ = ranges.empty() ? modification.content.size()
+                                       : ranges.front().get_file_offset() - modification.offset;
       co_return outcome;
     }
     SHOAL_CO_ASSIGN(reservation,

@@ -33,6 +33,8 @@ class FileWriter {
   // Fails with kBusy if the file's size differs from `expected_size`.
   Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size,
                                    std::uint64_t turn_id);
+  // After a write has failed with kNoSpace, returns the length of its prefix that has taken effect.
+  [[nodiscard]] std::size_t get_applied_length() const { return applied_length_; }
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
 
  private:
@@ -80,6 +82,7 @@ class FileWriter {
   std::shared_ptr<LockGrant> grant_;
   MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
   MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
+  std::size_t applied_length_ = 0;
 };
 
 }  // namespace shoal

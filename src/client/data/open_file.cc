@@ -40,17 +40,25 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Status> write(std::uint64_t offset, Bytes content) override {
-    return write_part(offset, std::move(content), session_.get_loop().now());
+    SHOAL_CO_ASSIGN(const std::size_t length,
+                    co_await write_part(offset, content, session_.get_loop().now()));
+    if (length == content.size()) co_return {};
+    co_return make_error(ErrorCode::kNoSpace, "no space after {} of {} bytes", length, content.size());
   }
 
-  Task<Status> write_part(std::uint64_t offset, Bytes content, MonotonicTime call_start_time) override {
+  Task<Result<std::size_t>> write_part(std::uint64_t offset, Bytes content,
+                                       MonotonicTime call_start_time) override {
     SHOAL_CO_TRY(check_file_range(offset, content.size()));
-    if (content.empty()) co_return {};
+    if (content.empty()) co_return content.size();
     PageLease::Access access{.pages = get_pages(offset, content.size()), .may_extend_file = true};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     writer.set_call_start_time(call_start_time);
     const auto start = [&] { return writer.write(offset, content); };
-    co_return to_status(co_await page_lease_->run_access(access, start));
+    const Status status = to_status(co_await page_lease_->run_access(access, start));
+    if (status.code() == ErrorCode::kNoSpace && writer.get_applied_length() != 0)
+      co_return writer.get_applied_length();
+    SHOAL_CO_TRY(status);
+    co_return content.size();
   }
 
   Task<Status> write_pages(std::uint64_t offset, Bytes content) override {

@@ -182,13 +182,14 @@ Task<Result<std::size_t>> WritePath::write_chunks_in_order(OpenFile& file, std::
   while (written_length < content.size()) {
     const std::uint64_t position = offset + written_length;
     const Bytes part = content.slice(written_length, kChunkSize - position % kChunkSize);
-    const Status status = co_await file.write_part(position, part, call_start_time);
-    if (!status && written_length != 0) {
-      if (status.code() == ErrorCode::kNoSpace) break;
+    const Result<std::size_t> length = co_await file.write_part(position, part, call_start_time);
+    if (!length && written_length != 0) {
+      if (length.code() == ErrorCode::kNoSpace) break;
       updater_.record_written_end(position);
     }
-    SHOAL_CO_TRY(status);
-    written_length += part.size();
+    SHOAL_CO_TRY(length);
+    written_length += *length;
+    if (*length < part.size()) break;
   }
   co_return written_length;
 }
