@@ -5,6 +5,7 @@
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 #include "state/namespace/extents.h"
+#include "state/namespace/stripe_state.h"
 
 namespace shoal::simulation {
 namespace {
@@ -370,7 +371,72 @@ void run_defragmentation_of_full_volume(Simulation& simulation) {
   volume.test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"partial-removals", run_partial_removals},
+// A write across the end of a file is fenced, and its set is full when it repeats the part beyond the end.
+void run_stalled_write_on_full_volume(Simulation& simulation) {
+  SmallVolume volume(simulation, 1);
+  const InodeId inode_id = expect_value(volume.create_file(0), "create").inode_id;
+  const ClientConnection writer = volume.test_bed.connect_client("writer");
+  const auto file = writer.client.open_file(inode_id);
+  expect_value(simulation.run_task(file->write(kChunkSize, Bytes(std::string("0000")))), "write");
+  PacketGate gate(simulation, [inode_id](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kWriteInode) &&
+           packet.request.write_inode().inode_id() == inode_id;
+  });
+  std::optional<Result<std::size_t>> length;
+  const Bytes content(std::string(kChunkSize - 2, 'a'));
+  const auto run_write = [&]() -> Task<> {
+    length =
+        co_await file->write_part(kChunkSize + 2, content, writer.machine.get_process().get_loop().now());
+  };
+  TaskScope scope;
+  scope.spawn(run_write());
+  gate.expect_packet();
+  simulation.run_for(2 * kOpenWriteTimeout + kReuseDeadline);
+  volume.fill_with_one_file();
+  gate.release();
+  expect_true(simulation.run_until([&] { return length.has_value(); }, 2min), "the write did not return");
+  const std::size_t written_length = expect_value(*length, "a write that has changed its file");
+  const Bytes stored = expect_value(simulation.run_task(file->read(kChunkSize, 8)), "read");
+  expect_true(written_length == 2 && stored.view() == "00aa", "written_length={} content={}", written_length,
+              stored.view());
+}
+
+// The drained set's bytes fit on no single other set, and their measurement needs several slow pages.
+void run_drain_with_slow_measurement(Simulation& simulation) {
+  constexpr SetId kSetCount = 6;
+  SmallVolume volume(simulation, kSetCount);
+  Client& client = volume.test_bed.get_client();
+  std::map<SetId, int> directory_counts;
+  for (std::size_t directory_index = 0; directory_index < 1000; ++directory_index) {
+    const InodeId directory_id =
+        expect_value(simulation.run_task(
+                         client.create(volume.get_location(directory_index), {.mode = S_IFDIR | 0755})),
+                     "mkdir")
+            .inode_id;
+    const SetId set_id = volume.test_bed.find_owner(get_slot(directory_id));
+    if (++directory_counts[set_id] > 80) continue;
+    const int file_count = set_id == 1 ? 128 : 1;
+    const Bytes content(std::string(128 * kKiB / file_count, 'x'));
+    for (int index = 0; index < file_count; ++index) {
+      expect_value(
+          simulation.run_task(client.create({directory_id, std::to_string(index)}, {.content = content})),
+          "create");
+    }
+  }
+  simulation.run_for(5s);
+  const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+    return packet.is_reply(pb::SetRequest::kScanUsage) ? 1600ms : 0ms;
+  });
+  while (true) {
+    const auto result = simulation.run_task(volume.test_bed.get_cluster().drain_set(1));
+    if (result) break;
+    expect_code(result, ErrorCode::kBusy, "drain_set");
+  }
+}
+
+const DirectedScenarios kScenarios{{"stalled-write-on-full-volume", run_stalled_write_on_full_volume},
+                                   {"drain-with-slow-measurement", run_drain_with_slow_measurement},
+                                   {"partial-removals", run_partial_removals},
                                    {"defragmentation-of-full-volume", run_defragmentation_of_full_volume},
                                    {"interleaved-removals", run_interleaved_removals},
                                    {"growth-of-full-volume", run_growth_of_full_volume},

@@ -171,9 +171,16 @@ Task<Status> Controller::execute_change(const pb::ConfigRequest& request, pb::Co
     }
     pb::ConfigurationChange planned = change;
     SHOAL_TRY(plan_admin_change(monitor_, request, loop_.generate_random() | 1U, planned));
-    if (drained_id != kNoSet)
-      SHOAL_TRY(SpacePlanner(monitor_, &sample.usage)
-                    .check_slots_fit(configuration_, drained_id, sample.unmeasured_bytes));
+    if (drained_id != kNoSet) {
+      const SpacePlanner planner(monitor_, &sample.usage);
+      SHOAL_TRY(planner.check_slots_fit(configuration_, drained_id, /*unmeasured_bytes=*/0));
+      const Status worst_case = planner.check_slots_fit(configuration_, drained_id, sample.unmeasured_bytes);
+      if (!worst_case && sample.is_progressing) {
+        return make_error(ErrorCode::kBusy, "measuring set {}: unmeasured_bytes={}", drained_id,
+                          sample.unmeasured_bytes);
+      }
+      SHOAL_TRY(worst_case);
+    }
     if (request.has_revive_set()) {
       planned.mutable_sets(0)->mutable_revival()->set_known_committed_index(
           updater_.get_committed_index(*configuration_.find_set(planned.sets(0).id())));

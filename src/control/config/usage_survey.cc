@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint64_t kMinSignificantBytes = 4 * kMiB;
 constexpr double kUnevenDeviation = 0.04;
 constexpr Duration kMaxMoveDelay = 3s;
+constexpr Duration kMeasurementIdleTimeout = 10s;
 constexpr Duration kMaxSurveyAge = 10min;
 constexpr Duration kPageInterval = 5ms;
 // Surveys that find nothing to move are repeated, so the time between two grows with their duration.
@@ -45,6 +46,7 @@ UsageSurvey::UsageSurvey(EventLoop& loop, const ServerMonitor& monitor, Duration
 
 void UsageSurvey::update(bool is_rebalancing) {
   const MonotonicTime now = loop_.now();
+  discard_unused_measurement();
   if (!tasks_.empty()) return;
   if (is_rebalancing || is_leveling()) {
     uneven_since_ = now;
@@ -117,27 +119,58 @@ Task<> UsageSurvey::run_survey() {
   on_finished_();
 }
 
-Task<UsageSample> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
-  SlotUsage usage(kSlotCount);
-  Notifier finished(loop_);
+struct UsageSurvey::Measurement {
+  Measurement(EventLoop& loop, std::set<SetId> measured_ids)
+      : set_ids(std::move(measured_ids)), finished(loop) {}
+
+  [[nodiscard]] std::uint64_t sum_bytes() const {
+    return std::accumulate(usage.begin(), usage.end(), std::uint64_t{0});
+  }
+
+  std::set<SetId> set_ids;
+  SlotUsage usage = SlotUsage(kSlotCount);
+  bool is_running = true;
   bool is_complete = false;
-  const auto run_measurement = [&]() -> Task<> {
-    std::vector<Task<Status>> measurements;
-    for (const SetId set_id : set_ids) {
-      if (get_max_reported_bytes(monitor_, set_id) > 0) measurements.push_back(measure_set(set_id, usage));
-    }
-    const std::vector<Status> statuses = co_await await_all(loop_, std::move(measurements));
-    is_complete =
-        std::ranges::all_of(statuses, [](const Status& status) { return static_cast<bool>(status); });
-    finished.notify_all();
-  };
-  TaskScope scope;
-  scope.spawn(run_measurement());
-  if (!scope.empty()) co_await finished.wait_for(kMaxMoveDelay);
+  MonotonicTime requested_at;
+  Notifier finished;
+  TaskScope task;
+};
+
+void UsageSurvey::discard_unused_measurement() {
+  if (measurement_ && loop_.now() - measurement_->requested_at > kMeasurementIdleTimeout)
+    measurement_.reset();
+}
+
+Task<> UsageSurvey::run_measurement(Measurement& measurement) {
+  std::vector<Task<Status>> scans;
+  for (const SetId set_id : measurement.set_ids) {
+    if (get_max_reported_bytes(monitor_, set_id) > 0) scans.push_back(measure_set(set_id, measurement.usage));
+  }
+  const std::vector<Status> statuses = co_await await_all(loop_, std::move(scans));
+  measurement.is_running = false;
+  measurement.is_complete =
+      std::ranges::all_of(statuses, [](const Status& status) { return static_cast<bool>(status); });
+  measurement.finished.notify_all();
+}
+
+Task<UsageSample> UsageSurvey::sample_sets(std::set<SetId> set_ids) {
+  discard_unused_measurement();
+  if (!measurement_ || measurement_->set_ids != set_ids) {
+    measurement_ = std::make_shared<Measurement>(loop_, set_ids);
+    measurement_->task.spawn(run_measurement(*measurement_));
+  }
+  const std::shared_ptr<Measurement> measurement = measurement_;
+  measurement->requested_at = loop_.now();
+  const std::uint64_t previous_bytes = measurement->sum_bytes();
+  if (measurement->is_running) co_await measurement->finished.wait_for(kMaxMoveDelay);
   std::uint64_t stored_bytes = 0;
   for (const SetId set_id : set_ids) stored_bytes += get_max_reported_bytes(monitor_, set_id);
-  const std::uint64_t measured_bytes = std::accumulate(usage.begin(), usage.end(), std::uint64_t{0});
-  co_return UsageSample{usage, is_complete ? 0 : stored_bytes - std::min(stored_bytes, measured_bytes)};
+  const std::uint64_t measured_bytes = measurement->sum_bytes();
+  const bool is_progressing = measurement->is_running && measured_bytes > previous_bytes;
+  if (!is_progressing && measurement_ == measurement) measurement_.reset();
+  co_return UsageSample{measurement->usage,
+                        measurement->is_complete ? 0 : stored_bytes - std::min(stored_bytes, measured_bytes),
+                        is_progressing};
 }
 
 // A slot that changes owner meanwhile may be counted twice or not at all.

@@ -14,6 +14,7 @@ namespace shoal {
 struct UsageSample {
   SlotUsage usage;
   std::uint64_t unmeasured_bytes = 0;  // Stored in slots that the measurement has not reached.
+  bool is_progressing = false;         // The measurement has advanced during the call, and continues.
 };
 
 class UsageSurvey {
@@ -42,9 +43,14 @@ class UsageSurvey {
   void finish_leveling_round(bool has_moves);
 
   // Measures those sets, apart from any survey. Slots that it does not reach within seconds have no bytes.
+  // After a result with is_progressing, the next call for the same sets continues that measurement.
   Task<UsageSample> sample_sets(std::set<SetId> set_ids);
 
  private:
+  struct Measurement;
+
+  void discard_unused_measurement();
+  Task<> run_measurement(Measurement& measurement);
   [[nodiscard]] std::uint64_t get_stored_bytes(SetId set_id) const;
   [[nodiscard]] std::uint64_t get_total_stored_bytes() const;
   [[nodiscard]] bool has_uneven_bytes(std::span<const SetShare> shares) const;
@@ -61,7 +67,8 @@ class UsageSurvey {
   Duration last_duration_{0};
   MonotonicTime uneven_since_;
   int remaining_round_count_ = 0;
-  TaskScope tasks_;  // Holds run_survey only.
+  std::shared_ptr<Measurement> measurement_;  // Of sample_sets.
+  TaskScope tasks_;                           // Holds run_survey only.
 };
 
 }  // namespace shoal

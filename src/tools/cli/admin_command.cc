@@ -41,6 +41,15 @@ Status run_admin_action(const AdminOptions& options, const AdminAction& action) 
   return status;
 }
 
+// The store refuses a drain with kBusy while the measurement that it needs makes progress.
+Task<Result<pb::ConfigResponse>> request_change(AdminClient& client, const pb::ConfigRequest& request) {
+  while (true) {
+    Result<pb::ConfigResponse> response = co_await client.call(request);
+    if (!request.has_drain_set() || response.code() != ErrorCode::kBusy) co_return response;
+    fmt::print(stderr, "{}\n", response.error().to_string());
+  }
+}
+
 std::vector<std::string> get_member_names(const pb::SetRecord& set) {
   std::vector<std::string> names;
   for (const pb::RaftMember& member : set.members()) names.push_back(member.name());
@@ -116,7 +125,7 @@ CLI::App& add_change_command(CLI::App& parent, const std::string& name, const st
                              const std::shared_ptr<pb::ConfigRequest>& request) {
   CLI::App& command = add_admin_command(
       parent, name, summary, examples, [request](const AdminContext& context) -> Task<Status> {
-        SHOAL_CO_ASSIGN(const pb::ConfigResponse response, co_await context.client.call(*request));
+        SHOAL_CO_ASSIGN(const pb::ConfigResponse response, co_await request_change(context.client, *request));
         (context.prints_json ? print_plan_json : print_plan_text)(*request, response);
         co_return {};
       });

@@ -91,7 +91,7 @@ void add_drain_set_command(CLI::App& parent) {
       "--cancel", [&drain] { drain.set_cancel(true); }, "Stop draining the set and give it back its share");
   command.add_flag_callback(
       "--allow-unmeasured", [&drain] { drain.set_allows_unmeasured(true); },
-      "Start although the set is too large to check that each directory fits on another set");
+      "Start although the set does not answer, so that a directory may fit on no other set");
 }
 
 void add_revive_set_command(CLI::App& parent) {
