@@ -7,7 +7,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 
 | Row | Verdict | Evidence |
 |---|---|---|
-| Writeback to a full set | Fixed. Open for cached holes, a long rebuild and another program's files | [space](verdicts-space.md) |
+| Writeback to a full set | Fixed. No bug for cached holes, a long rebuild and another program's files: `msync` gives `ENOSPC` | [space](verdicts-space.md) |
 | A restored virtual machine or disk | Fixed: dropped entries are saved. No fix without a later mark. Open for a virtual machine with one | [disks](verdicts-disks.md) |
 | A revival undoes half of a rename | Fixed for a directory with two names. No fix for a lost name. Open for two names of an inode on an intact set | [recovery](verdicts-recovery.md) |
 | A set misses another's revival | Fixed | [recovery](verdicts-recovery.md) |
@@ -30,9 +30,9 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
 | *New:* a degraded set without a witness stops | Open, as a trade-off that narrows P6 | [witness-lease.md](witness-lease.md) |
-| *New:* a move copies a scan's omission | Fixed. Open for a move that 0.3.0 has handed off | [incomplete-scans.md](incomplete-scans.md) |
-| *New:* a rebuild copies a scan's omission | Open. No such fault is known | [moves](verdicts-moves.md) |
-| *New:* a scan's omission shortens a listing | Fixed for the known fault. Open for others | [moves](verdicts-moves.md) |
+| *New:* a move copies a scan's omission | Fixed. For a move that 0.3.0 has handed off, no repair is possible, and an error is open | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
+| *New:* a rebuild copies a scan's omission | Fixed. Open for an outdated value, and during the migration of an earlier format | [moves](verdicts-moves.md) |
+| *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories of one page. Otherwise open | [moves](verdicts-moves.md) |
 
 ## Mount
 
@@ -54,7 +54,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | The position or size after an append or stall | Fixed for a privileged mount without a path. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
 | Old times of a wide directory | Fixed | [names](verdicts-names.md) |
 | An append lands inside a long one | Fixed. Open for some vectored calls | [calls](verdicts-calls.md) |
-| `ENOSPC` ends a partly written call | No bug. Open for a stalled write across the end | [space](verdicts-space.md) |
+| `ENOSPC` ends a partly written call | No bug. Fixed for a stalled write across the end | [space](verdicts-space.md) |
 | An unmapped group in `access` | Fixed | [names](verdicts-names.md) |
 | An unmapped group in `.` and `..` | Fixed | [names](verdicts-names.md) |
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
