@@ -11,8 +11,9 @@ which the prototype still missed.
 | What does such a frame do to a confirmation? | It blocks the election, as before | Under the new rule, a set would need a revival after an ordinary power loss |
 | | The command shows it, and `--accept-data-loss` covers it | Chosen |
 | Does a confirmation without such a frame need the flag? | No | A restored disk and a wholly lost write leave no trace, so that would be a guess |
-| All members run, and two have such a frame | Wait for consent | No member could supply the entry, so waiting saves nothing, and power losses would need an administrator |
-| | Elect, log a warning and skip ids | Chosen. A loss needs damage to both copies of one entry |
+| All members run, and two have such a frame | Elect, log a warning and skip ids | Chosen at first, since waiting saves nothing. But damage to both copies gave `ENOENT` and `healthy` |
+| | Confirm the disks | Two confirmed members could elect without the third, which holds what a restored disk has lost |
+| | A consent that covers only the frames, and keeps the election unanimous | Chosen. Some power losses under load now need an administrator |
 | What does a returning member do with dropped entries? | Become `DIVERGED` | After a power loss under load, the old leader usually has unacknowledged entries, and would be rebuilt for them |
 | | Save them to a file, then rejoin | Chosen. It is `DIVERGED` only if it knows that one was committed |
 | How are ids skipped? | A field in every command, as for revivals | More bytes in every later entry |
@@ -66,4 +67,5 @@ A dropped incoming move, and a handoff that the store has not recorded, were not
 | `ConfirmationDoesNotCoverADamagedLastFrame` | `DamagedLastFrameIsReportedUntilTheThirdMemberReturns`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Consent now covers that frame |
 
 `restored-disk-confirmed` writes while the store and a member are down, so it has a second set as a [witness](witness-lease.md).
+`torn-last-frames`, `power-loss-on-real-file-system`, the simulator and the Raft unit tests give the consent for two torn frames, and still require every acknowledged change.
 The tests that need a confirmation pass `--accept-data-loss`.

@@ -17,7 +17,12 @@ struct Vote {
   std::uint64_t incarnation = 0;
   wire::RejoinState rejoin_state = wire::ROLLED_BACK;
   wire::LogLoss log_loss = wire::LOG_LOSS_NONE;
-  bool is_confirmed = false;  // Its proof is an administrator's consent, which covers an invalid last frame.
+  bool is_confirmed = false;  // See Rejoin::has_consent.
+
+  // True if the voter may have acknowledged entries that the candidate lacks, and no consent covers them.
+  [[nodiscard]] bool has_unaccepted_loss() const {
+    return log_loss > (is_confirmed ? wire::LOG_LOSS_TORN_FRAME : wire::LOG_LOSS_NONE);
+  }
 };
 
 struct Ballot {
@@ -34,15 +39,17 @@ struct Ballot {
     const wire::RejoinState min_state = voter_count == 2 ? wire::UNPROVEN : wire::ROLLED_BACK;
     return rule == ElectionRule::kUnanimous && count_votes(min_state) == voter_count &&
            !lacks_committed_entries &&
-           !has_quorum([](const Vote& vote) { return vote.log_loss == wire::LOG_LOSS_KNOWN; });
+           !has_quorum([](const Vote& vote) { return vote.has_unaccepted_loss(); });
   }
 
-  // True if only entries that the candidate may lack prevent its election.
+  // True if only entries that the candidate may lack prevent its election, and no consent would help.
   [[nodiscard]] bool is_blocked_by_loss() const {
+    Ballot confirmed = *this;
+    for (auto& [id, vote] : confirmed.granted_votes) vote.is_confirmed = true;
     Ballot lossless = *this;
     lossless.lacks_committed_entries = false;
     for (auto& [id, vote] : lossless.granted_votes) vote.log_loss = wire::LOG_LOSS_NONE;
-    return !select_rule() && lossless.select_rule();
+    return !confirmed.select_rule() && lossless.select_rule();
   }
 
   // Returns the rule that a finished pre-vote allows.
@@ -53,10 +60,8 @@ struct Ballot {
   }
 
   [[nodiscard]] bool has_proven_quorum() const {
-    return has_quorum([](const Vote& vote) {
-      return vote.rejoin_state >= wire::PROVEN &&
-             vote.log_loss <= (vote.is_confirmed ? wire::LOG_LOSS_TORN_FRAME : wire::LOG_LOSS_NONE);
-    });
+    return has_quorum(
+        [](const Vote& vote) { return vote.rejoin_state >= wire::PROVEN && !vote.has_unaccepted_loss(); });
   }
 
   // False if a candidate that wins with these votes may lack committed entries.

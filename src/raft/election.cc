@@ -235,7 +235,7 @@ Task<Ballot> Election::run_round(wire::VoteRequest request, ElectionRule rule,
       round.ballot.granted_votes[node_.get_id()] = {
           .rejoin_state = node_.rejoin.get_state(),
           .log_loss = node_.rejoin.get_loss_after(get_last_position(node_.engine)),
-          .is_confirmed = node_.metadata.get().is_confirmed()};
+          .is_confirmed = node_.rejoin.has_consent()};
     }
     round.ballot.lacks_committed_entries = node_.rejoin.lacks_committed_entries();
     if (round.ballot.satisfies(rule) || round.pending_count == 0 || has_timed_out) co_return round.ballot;
@@ -324,7 +324,7 @@ Task<> Election::reply_to_candidate(ReplyPath path, bool is_granted, wire::VoteR
   reply.envelope.mutable_vote_reply()->set_is_granted(is_granted);
   reply.envelope.mutable_vote_reply()->set_log_loss(
       node_.rejoin.get_loss_after({request.last_term(), request.last_index()}));
-  reply.envelope.mutable_vote_reply()->set_is_confirmed(node_.metadata.get().is_confirmed());
+  reply.envelope.mutable_vote_reply()->set_is_confirmed(node_.rejoin.has_consent());
   node_.rejoin.export_marks(*reply.envelope.mutable_vote_reply()->mutable_marks());
   node_.messenger.reply(std::move(path), std::move(reply));
 }

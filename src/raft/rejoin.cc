@@ -156,6 +156,18 @@ Status Rejoin::confirm_disk() {
   return {};
 }
 
+void Rejoin::accept_torn_frame() {
+  node_.loop.get_logger().warn(
+      "raft: an administrator accepts the loss of an invalid last frame: last_index={}",
+      node_.engine.get_last_index());
+  is_torn_frame_accepted_ = true;
+}
+
+bool Rejoin::has_consent() const {
+  const wire::Metadata& metadata = node_.metadata.get();
+  return (metadata.is_confirmed() && has_proof_) || (metadata.has_torn_log_end() && is_torn_frame_accepted_);
+}
+
 void Rejoin::end_confirmation() {
   if (!node_.metadata.get().is_confirmed() || !has_proof_) return;
   node_.metadata.edit().clear_is_confirmed();

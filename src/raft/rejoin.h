@@ -34,6 +34,10 @@ class Rejoin {
   // Takes an administrator's consent as proof, also against an invalid last frame. Fails with kNotPermitted
   // if the disk is known to have lost data.
   Status confirm_disk();
+  // Lets a unanimous election drop an invalid last frame, until the next start. It proves nothing.
+  void accept_torn_frame();
+  // True if this member's vote relies on one of those two consents.
+  [[nodiscard]] bool has_consent() const;
   // Requires that the log holds the first entry of the current leader, which records an election that relied
   // on the confirmation.
   void end_confirmation();
@@ -80,6 +84,7 @@ class Rejoin {
   Node& node_;
   std::uint64_t incarnation_ = 0;
   bool is_rejoining_ = true;
+  bool is_torn_frame_accepted_ = false;
   bool has_proof_ = false;                   // True once rejoined.
   std::uint64_t confirmation_sequence_ = 0;  // Of the metadata record that has the confirmation.
   Term start_term_ = 0;

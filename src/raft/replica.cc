@@ -29,6 +29,12 @@ Future<Result<std::any>> propose_entry(raft::Node& node, LogEntry entry, Urgency
   return promise.get_future();
 }
 
+Status check_member_id(const raft::Node& node, std::uint64_t member_id) {
+  if (member_id == node.get_id()) return {};
+  return make_error(ErrorCode::kNotFound, "the server has another disk: member_id={:x} expected={:x}",
+                    node.get_id(), member_id);
+}
+
 }  // namespace
 
 Replica::Replica(Transport& transport, StorageEngine& engine, ReplicaOptions options)
@@ -118,9 +124,14 @@ void Replica::revive_group(std::uint64_t version, std::vector<pb::RaftMember> me
 void Replica::revoke() { node_->spawn(revoke_once_started(*node_)); }
 
 Status Replica::confirm_disk(std::uint64_t member_id) {
-  if (member_id == node_->get_id()) return node_->rejoin.confirm_disk();
-  return make_error(ErrorCode::kNotFound, "the server has another disk: member_id={:x} expected={:x}",
-                    node_->get_id(), member_id);
+  SHOAL_TRY(check_member_id(*node_, member_id));
+  return node_->rejoin.confirm_disk();
+}
+
+Status Replica::accept_torn_frame(std::uint64_t member_id) {
+  SHOAL_TRY(check_member_id(*node_, member_id));
+  node_->rejoin.accept_torn_frame();
+  return {};
 }
 
 bool Replica::try_release_log(const raft::UncertainElections& elections) {

@@ -78,6 +78,9 @@ class Replica final : public ReplicatedLog {
   // Takes an administrator's word that the disk holds all that this replica has acknowledged. Fails with
   // kNotFound if the disk is not `member_id`, and with kNotPermitted if it is known to have lost data.
   Status confirm_disk(std::uint64_t member_id);
+  // Takes an administrator's consent to the loss of an invalid last frame alone, so an election still
+  // compares the logs of all members. Fails with kNotFound if the disk is not `member_id`.
+  Status accept_torn_frame(std::uint64_t member_id);
   // Precedes an erasure that the group has not ordered. See DroppedEntries::try_release_log.
   [[nodiscard]] bool try_release_log(
       const google::protobuf::RepeatedPtrField<pb::UncertainElection>& elections);

@@ -123,6 +123,7 @@ class Cluster {
  private:
   pb::AddServers start_new_servers(std::size_t set_count, std::size_t spare_count);
   Status open_server(Node& node);
+  Task<> accept_torn_frame(Node& node);
   void handle_fatal_error(Node& node, const Error& error);
   Task<> wait_for_registration(const pb::AddServers& servers);
   bool are_members_running(const pb::ClusterStatus& status);

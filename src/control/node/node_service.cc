@@ -101,10 +101,11 @@ Task<Status> NodeService::execute_request(Role role, Bytes body, pb::NodeRespons
   } else if (request.has_compare_replicas()) {
     SHOAL_CO_ASSIGN(*response.mutable_comparison(),
                     co_await replica_.compare_replicas(request.compare_replicas().scrub()));
-  } else if (request.has_confirm_disk()) {
+  } else if (request.has_confirm_disk() || request.has_accept_torn_frame()) {
     if (role != Role::kAdministrator)
       co_return Error{ErrorCode::kAccessDenied, "confirming a disk needs an administrator credential"};
-    co_return replica_.confirm_disk(request.confirm_disk());
+    co_return request.has_confirm_disk() ? replica_.confirm_disk(request.confirm_disk())
+                                         : replica_.accept_torn_frame(request.accept_torn_frame());
   } else if (request.has_identify_disk() && callbacks_.identify_disk) {
     *response.mutable_identification() = callbacks_.identify_disk(request.identify_disk());
   } else if (request.has_update() && callbacks_.on_update) {

@@ -53,10 +53,25 @@ std::vector<std::string> list_absent_voters(const RunningMembers& members) {
   return names;
 }
 
+bool has_torn_frame(const RunningMember& member) { return member.replica.torn_last_index() != 0; }
+
+// True if all voters answer, and their election may drop entries of an invalid last frame.
+bool waits_for_torn_frames(const RunningMembers& members) {
+  const auto may_have_lost_entries = [](const RunningMember& member) {
+    return has_torn_frame(member) || member.replica.is_rolled_back();
+  };
+  const auto voter_count =
+      std::ranges::count_if(find_most_recent(members)->replica.members(), &pb::MemberStatus::is_voter);
+  return voter_count > 0 && list_absent_voters(members).empty() &&
+         std::ranges::any_of(members, has_torn_frame) &&
+         2 * std::ranges::count_if(members, may_have_lost_entries) >= voter_count;
+}
+
 Status check_confirmation(const RunningMembers& members, const std::set<std::uint64_t>& live_member_ids) {
   const auto most_recent = find_most_recent(members);
   if (most_recent->replica.may_lack_committed_entries())
     return Error{ErrorCode::kNotPermitted, "every running member's log may lack confirmed changes"};
+  if (waits_for_torn_frames(members)) return {};
   int voter_count = 0;
   int running_count = 0;
   std::set<std::uint64_t> intact_ids;
@@ -86,10 +101,16 @@ Status check_confirmation(const RunningMembers& members, const std::set<std::uin
 
 Task<Status> confirm_members(Transport& transport, const RunningMembers& members,
                              std::vector<std::string>& confirmed_names) {
+  // Confirmed disks could elect a leader without the most recent log.
+  const bool covers_only_frames = waits_for_torn_frames(members);
   for (const RunningMember& member : members) {
-    if (!member.replica.is_unproven()) continue;
+    if (!(covers_only_frames ? has_torn_frame(member) : member.replica.is_unproven())) continue;
     pb::NodeRequest request;
-    request.set_confirm_disk(member.replica.member_id());
+    if (covers_only_frames) {
+      request.set_accept_torn_frame(member.replica.member_id());
+    } else {
+      request.set_confirm_disk(member.replica.member_id());
+    }
     SHOAL_CO_TRY(co_await call_node(transport, member.address, request, kCallTimeout));
     confirmed_names.push_back(member.name);
   }

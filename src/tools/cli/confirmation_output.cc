@@ -20,7 +20,7 @@ std::vector<std::string> list_risks(const WaitingGroup& group) {
           "acknowledgement",
           member.name, index == UINT64_MAX ? "of unknown length" : fmt::format("up to index {}", index)));
     }
-    if (member.replica.is_unproven())
+    if (member.replica.is_unproven() && !group.absent_names.empty())
       risks.push_back(
           fmt::format("the disk of {} may have been restored from a copy, or have lost writes", member.name));
   }
@@ -49,19 +49,20 @@ Json get_waiting_group_json(const WaitingGroup& group, bool is_store) {
 void print_waiting_group(const WaitingGroup& group, bool is_store) {
   const std::string name = is_store ? "the configuration store" : fmt::format("set {}", group.group_id);
   fmt::print("Members of {}:\n", name);
-  std::vector<std::string> unproven_names;
+  std::vector<std::string> unconfirmed_names;
   for (const RunningMember& member : group.members) {
     fmt::print("  {}: {}, and its log ends at term {}, index {}\n", member.name,
                get_disk_state(member.replica), member.replica.last_term(), member.replica.last_index());
-    if (member.replica.is_unproven()) unproven_names.push_back(member.name);
+    if (group.absent_names.empty() ? member.replica.torn_last_index() != 0 : member.replica.is_unproven())
+      unconfirmed_names.push_back(member.name);
   }
   for (const std::string& absent_name : group.absent_names)
     fmt::print("  {}: its disk is absent, and may hold the only copy of later changes\n", absent_name);
   for (const std::string& risk : list_risks(group)) fmt::print("  Risk: {}\n", risk);
   if (!group.confirmed_names.empty()) {
     fmt::print("Confirmed in {}: {}\n", name, format_short_list(group.confirmed_names));
-  } else if (group.status && !unproven_names.empty()) {
-    fmt::print("Would confirm in {}: {}\n", name, format_short_list(unproven_names));
+  } else if (group.status && !unconfirmed_names.empty()) {
+    fmt::print("Would confirm in {}: {}\n", name, format_short_list(unconfirmed_names));
   }
   if (!group.status) fmt::print("Still waiting: {}: {}\n", name, group.status.error().to_string());
 }

@@ -183,7 +183,9 @@ Task<> confirm_groups(const AdminContext& context, const ConfirmationArguments& 
     if (!is_selected(group.group_id)) continue;
     if (group.status && !arguments.accepts_data_loss && !arguments.is_dry_run) {
       group.status = Error{ErrorCode::kNotPermitted,
-                           "start the absent members with their disks, or pass --accept-data-loss"};
+                           group.absent_names.empty()
+                               ? "pass --accept-data-loss to drop the invalid last writes"
+                               : "start the absent members with their disks, or pass --accept-data-loss"};
     }
     results.push_back(get_waiting_group_json(group, is_store));
     if (!context.prints_json) print_waiting_group(group, is_store);

@@ -5,6 +5,7 @@ They are ext4 with a journal. unjournaled-ext4-is-refused covers the other kind.
 # Properties: seconds=100 needs=loop
 import fcntl
 import itertools
+import json
 import os
 import random
 import signal
@@ -12,7 +13,17 @@ import struct
 import threading
 import time
 
-from harness import Cluster, log, make_content, remove_host_marks, require, run_command, run_test, signal_processes
+from harness import (
+    Cluster,
+    log,
+    make_content,
+    remove_host_marks,
+    require,
+    require_within,
+    run_command,
+    run_test,
+    signal_processes,
+)
 
 FS_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 ROUND_COUNT = 12
@@ -47,6 +58,14 @@ def cut_power(cluster):
         run_command("mount", "-o", "loop", path + ".img", path)
 
 
+def accept_torn_frames(cluster):
+    """Gives the consent that two torn frames need, and confirms no disk. Returns True once no group waits."""
+    groups = json.loads(cluster.run_admin("confirm-disks", "--dry-run", "--json", is_quiet=True).stdout)["groups"]
+    if groups and all(not group["absent"] and not group["error"] for group in groups):
+        cluster.run_admin("confirm-disks", "--accept-data-loss")
+    return not groups and any(server.get("leader") for server in cluster.get_counters().get("servers", []))
+
+
 def restart_stopped_members(cluster):
     """Restarts them for 20 s, as systemd would, and returns the health."""
     for _ in range(20):
@@ -79,6 +98,7 @@ def check_files():
             thread.join()
         for name in cluster.server_names:
             cluster[name].start()
+        require_within(lambda: accept_torn_frames(cluster), 60, "an election")
         client = cluster.connect_client()
         for path, size in sizes.items():
             if (result := client.read_file(path, size + 1)) != make_content(path, size):

@@ -109,6 +109,20 @@ TEST_F(LostEntriesTest, DamagedLastFrameIsReportedUntilTheThirdMemberReturns) {
   EXPECT_EQ(leader->state_machine->skipped_id_count, 0U);
 }
 
+TEST_F(LostEntriesTest, TwoDamagedLastFramesNeedConsentAndEveryMember) {
+  group.accepts_torn_frames = false;
+  damage_last_frame(erase_sector);
+  simulator::FileContent& content =
+      leader->machine.get_disk_image().find_node("segments/1-0000000000000001")->content;
+  erase_sector(content, content.list_data_block_offsets().back() - kDiskBlockSize);
+  group.start(*leader);
+  EXPECT_FALSE(has_leader_within(1min));
+  second_follower->machine.lose_power();
+  for (Server* server : {leader, first_follower})
+    ASSERT_TRUE(server->replica->accept_torn_frame(server->member_id));
+  EXPECT_FALSE(has_leader_within(1min));
+}
+
 TEST_F(LostEntriesTest, LastFrameWithASectorOfZerosIsReported) {
   damage_last_frame(erase_sector);
   EXPECT_EQ(first_follower->get_status().torn_last_index(), first_follower->get_status().last_index() + 1);
