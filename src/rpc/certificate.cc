@@ -1,5 +1,6 @@
 #include "rpc/certificate.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
@@ -9,6 +10,7 @@
 #include <array>
 #include <ctime>
 #include <span>
+#include <sstream>
 
 #include "rpc/credential_identity.h"
 
@@ -24,6 +26,8 @@ constexpr const char* kNotAfter = "99991231235959Z";
 constexpr int kNoExpiryYear = 9999;
 // Its presence in an authority's certificate makes signatures of revocations mandatory.
 constexpr int kSignedRevocationsExtension = NID_netscape_comment;
+// In a renewed certificate: "<name> <requires_signed_revocations, 0 or 1> <public key, DER in base64>".
+constexpr int kPreviousAuthorityExtension = NID_netscape_comment;
 
 std::uint64_t generate_secure_random() {
   std::uint64_t value = 0;
@@ -48,10 +52,19 @@ bool add_extension(X509& certificate, int extension_id, const char* value) {
   return extension && X509_add_ext(&certificate, extension.get(), -1) == 1;
 }
 
+std::string encode_authority_key(const AuthorityKey& authority) {
+  std::string der(std::max(i2d_PUBKEY(authority.public_key.get(), nullptr), 0), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(der.data());
+  SHOAL_CHECK(!der.empty() && i2d_PUBKEY(authority.public_key.get(), &output) > 0);
+  return fmt::format("{} {:d} {}", authority.name, authority.requires_signed_revocations,
+                     absl::Base64Escape(der));
+}
+
 // Creates a key and its certificate, which is a self-signed authority if `authority` is null.
 Result<CertificateChain> create_chain(std::string_view organization, std::string_view common_name,
                                       const CertificateChain* authority, std::string_view unit = {},
-                                      std::int64_t expiry_time = 0) {
+                                      std::int64_t expiry_time = 0,
+                                      const CertificateChain* previous_chain = nullptr) {
   CertificateChain chain{.key = PrivateKey(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"))};
   X509* certificate = chain.certificates.emplace_back(X509_new()).get();
   const CertificateChain& issuer = authority != nullptr ? *authority : chain;
@@ -72,6 +85,9 @@ Result<CertificateChain> create_chain(std::string_view organization, std::string
                     authority != nullptr ? "critical,digitalSignature" : "critical,keyCertSign") &&
       (authority != nullptr ||
        add_extension(*certificate, kSignedRevocationsExtension, "signed revocations")) &&
+      (previous_chain == nullptr ||
+       add_extension(*certificate, kPreviousAuthorityExtension,
+                     encode_authority_key(get_authority_key(*previous_chain)).c_str())) &&
       X509_sign(certificate, issuer.key.get(), EVP_sha256()) > 0;
   if (!is_created) return make_openssl_error(ErrorCode::kIo, "create certificate");
   return chain;
@@ -108,17 +124,47 @@ Result<CertificateChain> create_authority_chain() {
   return create_chain(fmt::format("shoalfs-{:016x}", generate_secure_random()), "authority", nullptr);
 }
 
-bool requires_signed_revocations(const CertificateChain& chain) {
-  return X509_get_ext_by_NID(chain.certificates.back().get(), kSignedRevocationsExtension, -1) >= 0;
+AuthorityKey get_authority_key(const CertificateChain& chain) {
+  X509* authority = chain.certificates.back().get();
+  return {get_name_field(X509_get_subject_name(authority), NID_organizationName),
+          {X509_get_pubkey(authority), EVP_PKEY_free},
+          X509_get_ext_by_NID(authority, kSignedRevocationsExtension, -1) >= 0};
 }
 
-Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity) {
-  const X509& authority_certificate = *authority.certificates.front();
-  const std::string organization =
-      get_name_field(X509_get_subject_name(&authority_certificate), NID_organizationName);
-  SHOAL_ASSIGN(CertificateChain chain, create_chain(organization, get_role_name(identity.role), &authority,
-                                                    identity.name, identity.expiry_time));
-  chain.certificates.emplace_back(X509_dup(&authority_certificate));
+std::optional<AuthorityKey> parse_previous_authority(const X509& certificate) {
+  const std::unique_ptr<ASN1_STRING, OpenSslDeleter<ASN1_STRING_free>> extension(static_cast<ASN1_STRING*>(
+      X509_get_ext_d2i(&certificate, kPreviousAuthorityExtension, nullptr, nullptr)));
+  if (!extension) return std::nullopt;
+  std::istringstream fields(std::string(reinterpret_cast<const char*>(ASN1_STRING_get0_data(extension.get())),
+                                        ASN1_STRING_length(extension.get())));
+  AuthorityKey authority;
+  std::string base64;
+  std::string der;
+  if (!(fields >> authority.name >> authority.requires_signed_revocations >> base64) ||
+      !absl::Base64Unescape(base64, &der))
+    return std::nullopt;
+  const auto* input = reinterpret_cast<const unsigned char*>(der.data());
+  authority.public_key = {d2i_PUBKEY(nullptr, &input, std::ssize(der)), EVP_PKEY_free};
+  return authority.public_key ? std::optional(authority) : std::nullopt;
+}
+
+std::string encode_certificate(const X509& certificate) {
+  std::string der(std::max(i2d_X509(&certificate, nullptr), 0), '\0');
+  auto* output = reinterpret_cast<unsigned char*>(der.data());
+  return !der.empty() && i2d_X509(&certificate, &output) > 0 ? der : "";
+}
+
+Certificate decode_certificate(std::string_view der) {
+  const auto* input = reinterpret_cast<const unsigned char*>(der.data());
+  return Certificate(d2i_X509(nullptr, &input, std::ssize(der)));
+}
+
+Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity,
+                                     const CertificateChain* previous_chain) {
+  SHOAL_ASSIGN(CertificateChain chain,
+               create_chain(get_authority_key(authority).name, get_role_name(identity.role), &authority,
+                            identity.name, identity.expiry_time, previous_chain));
+  chain.certificates.emplace_back(X509_dup(authority.certificates.front().get()));
   return chain;
 }
 

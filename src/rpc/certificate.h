@@ -6,6 +6,7 @@
 #include <openssl/x509.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -29,14 +30,28 @@ struct CertificateChain {
   std::vector<Certificate> certificates;
 };
 
+// The public part of an authority.
+struct AuthorityKey {
+  std::string name;
+  std::shared_ptr<EVP_PKEY> public_key;
+  bool requires_signed_revocations = true;  // False if its release did not sign revocations.
+};
+
 // Returns "<context>: <reason>" for the oldest OpenSSL error of this thread, and clears all of them.
 Error make_openssl_error(ErrorCode code, std::string_view context);
 
 Result<CertificateChain> create_authority_chain();
-// False if the authority of `chain` was created by a release that did not sign revocations.
-bool requires_signed_revocations(const CertificateChain& chain);
-// Ignores identity.authority. The name may be empty.
-Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity);
+// Ignores identity.authority. The name may be empty. The certificate states the authority of
+// `previous_chain`, unless that is null.
+Result<CertificateChain> issue_chain(const CertificateChain& authority, const CredentialIdentity& identity,
+                                     const CertificateChain* previous_chain = nullptr);
+// Returns nothing unless `certificate` was issued with a previous chain.
+std::optional<AuthorityKey> parse_previous_authority(const X509& certificate);
+AuthorityKey get_authority_key(const CertificateChain& chain);
+
+// In DER. The result is empty or null on a failure.
+std::string encode_certificate(const X509& certificate);
+Certificate decode_certificate(std::string_view der);
 
 // Checks the invariant. Errors never quote `pem`.
 Result<CertificateChain> decode_chain(std::string_view pem, std::size_t certificate_count);

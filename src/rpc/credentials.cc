@@ -109,8 +109,9 @@ Result<std::string> renew_credential(std::string_view authority_pem, std::string
         "the credential already has two authorities. Finish that rotation with `shoal credentials prune`"};
   }
   SHOAL_ASSIGN(const CredentialIdentity identity, parse_identity(*chains.front().certificates.front()));
-  SHOAL_ASSIGN(std::string pem,
-               issue_credential(authority_pem, identity.role, {identity.name, identity.expiry_time}));
+  SHOAL_ASSIGN(const CertificateChain authority, decode_chain(authority_pem, 1));
+  SHOAL_ASSIGN(const CertificateChain renewed_chain, issue_chain(authority, identity, &chains.front()));
+  SHOAL_ASSIGN(std::string pem, encode_chain(renewed_chain));
   SHOAL_ASSIGN(const std::string previous_pem, encode_chain(chains.front()));
   pem += previous_pem;
   SHOAL_TRY(TlsContext::parse_credential(pem));

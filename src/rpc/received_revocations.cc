@@ -7,7 +7,11 @@ namespace shoal {
 bool ReceivedRevocations::merge_entries(const TlsContext& verifier, const CredentialIdentity& sender,
                                         const pb::RevocationList& entries) {
   bool has_changed = false;
-  const pb::RevocationList authentic = select_authentic_changes(verifier, verified_list_, entries);
+  // An unsigned entry of an earlier release is enforced as an unverified one.
+  std::vector<AuthorityKey> authorities = list_authority_keys(verifier);
+  for (AuthorityKey& authority : authorities) authority.requires_signed_revocations = true;
+  const pb::RevocationList authentic =
+      select_authentic_changes(std::move(authorities), verified_list_, entries);
   for (const pb::Revocation& entry : authentic.entries()) {
     // With a high version, such an entry would exempt the sender from a later revocation.
     if (!entry.is_revoked() && applies_to(entry, sender)) continue;

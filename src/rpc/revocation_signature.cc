@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "rpc/certificate.h"
-
 namespace shoal {
 namespace {
 
@@ -19,14 +17,12 @@ unsigned char* to_mutable_bytes(std::string& text) { return reinterpret_cast<uns
 
 bool create_signature(const CertificateChain& chain, const std::string& content,
                       pb::Revocation::Signature& signature) {
-  const X509* certificate = chain.certificates.front().get();
-  signature.mutable_certificate()->resize(std::max(i2d_X509(certificate, nullptr), 0));
-  unsigned char* output = to_mutable_bytes(*signature.mutable_certificate());
+  signature.set_certificate(encode_certificate(*chain.certificates.front()));
   std::size_t size = EVP_PKEY_get_size(chain.key.get());
   std::string value(size, '\0');
   const DigestContext context(EVP_MD_CTX_new());
   const bool is_signed =
-      context && !signature.certificate().empty() && i2d_X509(certificate, &output) > 0 &&
+      context && !signature.certificate().empty() &&
       EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, chain.key.get()) == 1 &&
       EVP_DigestSign(context.get(), to_mutable_bytes(value), &size, to_bytes(content), content.size()) == 1;
   signature.set_value(value.substr(0, size));
@@ -36,10 +32,11 @@ bool create_signature(const CertificateChain& chain, const std::string& content,
 // Parses and verifies each signer's certificate once.
 class SignatureVerifier {
  public:
-  explicit SignatureVerifier(std::span<const CertificateChain> trusted_chains) : chains_(trusted_chains) {}
+  explicit SignatureVerifier(std::vector<AuthorityKey> authorities) : authorities_(std::move(authorities)) {}
 
   bool is_authentic(const pb::Revocation& entry) {
-    return !std::ranges::all_of(chains_, requires_signed_revocations) || has_valid_signature(entry);
+    return !std::ranges::all_of(authorities_, &AuthorityKey::requires_signed_revocations) ||
+           has_valid_signature(entry);
   }
 
   bool has_valid_signature(const pb::Revocation& entry) {
@@ -62,22 +59,32 @@ class SignatureVerifier {
  private:
   // Returns null unless `der` is the certificate of an administrator of a trusted authority.
   [[nodiscard]] Certificate decode_administrator(const std::string& der) const {
-    const unsigned char* input = to_bytes(der);
-    Certificate certificate(d2i_X509(nullptr, &input, std::ssize(der)));
-    const auto is_issuer = [&](const CertificateChain& chain) {
-      return X509_verify(certificate.get(), X509_get0_pubkey(chain.certificates.back().get())) == 1;
-    };
-    if (!certificate || std::ranges::none_of(chains_, is_issuer)) return nullptr;
+    Certificate certificate = decode_certificate(der);
+    if (!certificate || !is_issued_by(*certificate, authorities_)) return nullptr;
     const Result<CredentialIdentity> identity = parse_identity(*certificate);
     if (!identity || identity->role != Role::kAdministrator) return nullptr;
     return certificate;
   }
 
-  std::span<const CertificateChain> chains_;
+  std::vector<AuthorityKey> authorities_;
   std::map<std::string, Certificate> signers_;
 };
 
 }  // namespace
+
+std::vector<AuthorityKey> list_authority_keys(const TlsContext& credential) {
+  std::vector<AuthorityKey> authorities;
+  std::ranges::transform(credential.get_chains(), std::back_inserter(authorities), get_authority_key);
+  return authorities;
+}
+
+bool is_issued_by(X509& certificate, std::span<const AuthorityKey> authorities) {
+  const bool is_issued = std::ranges::any_of(authorities, [&](const AuthorityKey& authority) {
+    return X509_verify(&certificate, authority.public_key.get()) == 1;
+  });
+  ERR_clear_error();
+  return is_issued;
+}
 
 Status sign_revocation(const TlsContext& signer, pb::Revocation& entry) {
   entry.clear_signatures();
@@ -89,16 +96,17 @@ Status sign_revocation(const TlsContext& signer, pb::Revocation& entry) {
 }
 
 bool has_preferred_signature(const TlsContext& verifier, const pb::Revocation& entry) {
-  return SignatureVerifier(std::span(verifier.get_chains()).first(1)).has_valid_signature(entry);
+  return SignatureVerifier(std::vector{get_authority_key(verifier.get_chains().front())})
+      .has_valid_signature(entry);
 }
 
 bool is_authentic(const TlsContext& verifier, const pb::Revocation& entry) {
-  return SignatureVerifier(verifier.get_chains()).is_authentic(entry);
+  return SignatureVerifier(list_authority_keys(verifier)).is_authentic(entry);
 }
 
-pb::RevocationList select_authentic_changes(const TlsContext& verifier, const RevocationList& known,
-                                            const pb::RevocationList& received) {
-  SignatureVerifier signature_verifier(verifier.get_chains());
+pb::RevocationList select_authentic_changes(std::vector<AuthorityKey> authorities,
+                                            const RevocationList& known, const pb::RevocationList& received) {
+  SignatureVerifier signature_verifier(std::move(authorities));
   pb::RevocationList changes;
   for (const pb::Revocation& entry : received.entries()) {
     if (known.is_changed_by(entry) && signature_verifier.is_authentic(entry)) *changes.add_entries() = entry;

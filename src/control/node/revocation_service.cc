@@ -39,7 +39,8 @@ RevocationService::RevocationService(TcpTransport& transport, Disk& disk, Addres
                             status.error().to_string());
   }
   if (status && list_.merge_entries(stored)) enforce_list();
-  saved_digest_ = list_.get_digest();
+  if (status) authority_history_.load_certificates(stored);
+  saved_digest_ = compute_file_digest();
   wall_clocks_.set_reference(Duration(loop_.get_wall_time_ns()), loop_.now());
   transport_.set_wall_clock([this] { return get_agreed_time(); });
 }
@@ -114,11 +115,21 @@ Task<Result<raft::WallClocks::Sample>> RevocationService::fetch_list(
   request.set_known_digest(list_.get_digest());
   SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
                   co_await call_revocation_service(transport_, address, request, timeout));
-  if (list_.merge_entries(select_authentic_changes(transport_.get_tls_context(), list_, response.list())))
-    enforce_list();
+  if (response.has_list()) merge_verified_entries(response.list());
   lists[address] = response.list();
   co_return raft::WallClocks::Sample{hash_bytes(address), Duration(response.wall_time()), send_time,
                                      loop_.now()};
+}
+
+void RevocationService::merge_verified_entries(const pb::RevocationList& received) {
+  const TlsContext& credential = transport_.get_tls_context();
+  if (list_.merge_entries(select_authentic_changes(list_authority_keys(credential), list_, received)))
+    enforce_list();
+  // A previous authority may have leaked, so it cannot reinstate a name.
+  authority_history_.merge_certificates(credential, list_, received);
+  if (list_.merge_entries(select_authentic_changes(authority_history_.list_authorities(credential, list_),
+                                                   list_, select_revoked_entries(received))))
+    enforce_list();
 }
 
 Task<> RevocationService::serve_request(Peer peer, Bytes body, Responder responder) {
@@ -145,12 +156,12 @@ Task<Status> RevocationService::execute_request(Peer peer, Bytes body, pb::Revoc
     co_return co_await save_list();
   }
   if (request.has_renewals()) {
-    if (list_.merge_entries(
-            select_authentic_changes(transport_.get_tls_context(), list_, request.renewals())))
+    if (list_.merge_entries(select_authentic_changes(list_authority_keys(transport_.get_tls_context()), list_,
+                                                     request.renewals())))
       enforce_list();
     co_return co_await save_list();
   }
-  if (request.known_digest() != list_.get_digest()) *response.mutable_list() = list_.get_entries();
+  if (request.known_digest() != list_.get_digest()) *response.mutable_list() = export_list();
   co_return {};
 }
 
@@ -205,14 +216,26 @@ void RevocationService::enforce_list() {
   transport_.set_revocations(std::make_shared<const RevocationList>(list_));
 }
 
+pb::RevocationList RevocationService::export_list() {
+  authority_history_.add_own_certificates(transport_.get_tls_context());
+  pb::RevocationList list = list_.get_entries();
+  authority_history_.export_certificates(list);
+  return list;
+}
+
+std::uint64_t RevocationService::compute_file_digest() const {
+  return list_.get_digest() + authority_history_.get_rotation_count();
+}
+
 // The background queue runs its jobs in order, so an older list never replaces a newer one.
 Task<Status> RevocationService::save_list() {
-  const std::uint64_t digest = list_.get_digest();
+  authority_history_.add_own_certificates(transport_.get_tls_context());
+  const std::uint64_t digest = compute_file_digest();
   if (digest == saved_digest_) co_return {};
-  const Status status = co_await run_disk_job(loop_, disk_, DiskQueue::kBackground,
-                                              [&disk = disk_, list = list_.get_entries()] {
-                                                return write_record_file(disk, kPath, kFormatVersion, list);
-                                              });
+  auto write_list = [&disk = disk_, list = export_list()] {
+    return write_record_file(disk, kPath, kFormatVersion, list);
+  };
+  const Status status = co_await run_disk_job(loop_, disk_, DiskQueue::kBackground, std::move(write_list));
   if (status) {
     saved_digest_ = digest;
   } else {

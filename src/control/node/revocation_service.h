@@ -3,7 +3,8 @@
 // Credentials expire by the median of those servers' clocks and this one's.
 // Invariants: only an administrator adds entries by a request; entries from servers are only those that this
 // server asked for, and are authentic, held by a majority of the configuration servers, or revocations
-// that two servers hold. A change is acknowledged once it is durable. journal/credentials.md has the reasons.
+// that a previous authority covers or two servers hold. A change is acknowledged once it is durable.
+// journal/credentials.md has the reasons.
 #pragma once
 
 #include <functional>
@@ -14,6 +15,7 @@
 #include "base/runtime/disk.h"
 #include "base/runtime/task_scope.h"
 #include "raft/wall_clocks.h"
+#include "rpc/authority_history.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tcp_transport.h"
 
@@ -39,12 +41,15 @@ class RevocationService {
   Task<> fetch_lists(std::vector<Address> peer_addresses, Duration timeout);
   Task<Result<raft::WallClocks::Sample>> fetch_list(Address address, Duration timeout,
                                                     std::map<Address, pb::RevocationList>& lists);
+  void merge_verified_entries(const pb::RevocationList& received);
   Task<> serve_request(Peer peer, Bytes body, Responder responder);
   Task<Status> execute_request(Peer peer, Bytes body, pb::RevocationResponse& response);
   Status check_change(const Peer& peer, const pb::Revocation& change) const;
   void list_uses(const pb::RevocationRequest& request, pb::RevocationResponse& response) const;
   Duration get_agreed_time();
   void enforce_list();
+  pb::RevocationList export_list();
+  [[nodiscard]] std::uint64_t compute_file_digest() const;
   Task<Status> save_list();
 
   TcpTransport& transport_;
@@ -54,6 +59,7 @@ class RevocationService {
   std::vector<Address> config_addresses_;      // From the settings.
   std::set<Address> config_member_addresses_;  // As known at the start.
   RevocationList list_;
+  AuthorityHistory authority_history_;
   std::uint64_t saved_digest_ = 0;
   raft::WallClocks wall_clocks_;
   TaskScope tasks_;

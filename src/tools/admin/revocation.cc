@@ -24,7 +24,7 @@ Task<Status> query_server(Transport& transport, const TlsContext& administrator,
   SHOAL_CO_ASSIGN(const pb::RevocationResponse response,
                   co_await call_revocation_service(transport, std::move(address), request, timeout));
   survey.revocations.merge_entries(
-      select_authentic_changes(administrator, survey.revocations, response.list()));
+      select_authentic_changes(list_authority_keys(administrator), survey.revocations, response.list()));
   if (whole_list != nullptr) *whole_list = response.list();
   for (const pb::CredentialUse& use : response.uses()) {
     SHOAL_CO_ASSIGN(const CredentialIdentity credential, decode_identity(use.credential()));
@@ -151,6 +151,13 @@ Task<Result<RevocationResult>> change_revocation(Transport& transport, TlsContex
   result.may_name_server = change.kind == pb::Revocation::CREDENTIAL && change.is_revoked &&
                            (has_server_connection || result.disconnected_hosts.empty());
   if (change.is_dry_run) co_return result;
+  // Servers verify no signature of a previous authority once it is revoked and pruned.
+  if (change.kind == pb::Revocation::AUTHORITY && change.is_revoked) {
+    SHOAL_CO_ASSIGN(const auto renewal_requests,
+                    build_renewal_requests(administrator, survey.revocations.get_entries()));
+    for (const pb::RevocationRequest& renewal_request : renewal_requests)
+      SHOAL_CO_TRY(co_await query_servers(transport, administrator, targets, renewal_request));
+  }
   // The time also orders this change after one that only unreachable servers have.
   entry.set_version(std::max(version + 1, transport.get_loop().get_wall_time_ns()));
   SHOAL_CO_TRY(sign_revocation(administrator, entry));
@@ -159,16 +166,6 @@ Task<Result<RevocationResult>> change_revocation(Transport& transport, TlsContex
   SHOAL_CO_ASSIGN(const CredentialSurvey applied,
                   co_await query_servers(transport, administrator, targets, request));
   result.failures = applied.failures;
-  if (change.kind != pb::Revocation::AUTHORITY || !change.is_revoked) co_return result;
-  // No process can verify a signature of the previous authority once its credential file is pruned.
-  RevocationList list = survey.revocations;
-  list.merge_entry(entry);
-  SHOAL_CO_ASSIGN(const auto renewal_requests, build_renewal_requests(administrator, list.get_entries()));
-  for (const pb::RevocationRequest& renewal_request : renewal_requests) {
-    SHOAL_CO_ASSIGN(const CredentialSurvey renewed,
-                    co_await query_servers(transport, administrator, targets, renewal_request));
-    result.failures.insert(renewed.failures.begin(), renewed.failures.end());
-  }
   co_return result;
 }
 

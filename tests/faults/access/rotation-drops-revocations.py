@@ -1,21 +1,38 @@
 """Names are revoked. A rotation then renews and prunes every file, but omits `revoke-authority`.
 
-New clients, an erased storage server and an erased store must still refuse the names.
+New clients, an erased storage server and an erased store must still refuse the names, although the server credential
+is then replaced, and only one server keeps its list.
+With --reissued: the new authority issues the files instead of renewing them, and all servers keep their lists.
 With --control: the rotation includes that command.
 """
 import json
 import os
+import sys
 
-# Properties: seconds=25
+# Properties: seconds=25 variant=reissued
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, require, run_test
 from harness.checks import wait_until
 from harness.files import write_settings
 
+ROLES = dict(server="server", administrator="administrator", client="client", leaked="server", former="administrator")
+
 
 def rewrite_credentials(cluster, *command):
-    for name in ("server", "administrator", "client", "leaked", "former"):
+    for name in ROLES:
         cluster.run_checked("credentials", *command, f"{name}.pem", "output.pem")
         os.rename(f"{TEST_DIRECTORY}/output.pem", f"{TEST_DIRECTORY}/{name}.pem")
+    restart_nodes(cluster)
+
+
+def reissue_credentials(cluster, names):
+    for name in names:
+        os.remove(f"{TEST_DIRECTORY}/{name}.pem")
+        options = ("--authority", "new-authority.pem", "--role", ROLES[name], "--name", name)
+        cluster.run_checked("credentials", "issue", *options, f"{name}.pem")
+    restart_nodes(cluster)
+
+
+def restart_nodes(cluster):
     cluster.stop_nodes(*cluster.nodes)
     for node in cluster.nodes.values():
         node.start()
@@ -63,10 +80,17 @@ def test_rotation():
         cluster.run_checked("credentials", "revoke", name, "--allow-unused")
     (identity,) = json.loads(cluster.run_checked("credentials", "show", "client.pem", "--json").stdout)["credentials"]
     cluster.run_checked("credentials", "create-authority", "new-authority.pem")
-    rewrite_credentials(cluster, "renew", "--authority", "new-authority.pem")
-    if IS_CONTROL:
-        cluster.run_checked("credentials", "revoke-authority", identity["authority"])
-    rewrite_credentials(cluster, "prune")
+    if "--reissued" in sys.argv:
+        reissue_credentials(cluster, ROLES)
+    else:
+        rewrite_credentials(cluster, "renew", "--authority", "new-authority.pem")
+        if IS_CONTROL:
+            cluster.run_checked("credentials", "revoke-authority", identity["authority"])
+        rewrite_credentials(cluster, "prune")
+        cluster.stop_nodes(*cluster.nodes)
+        for name in cluster.nodes.keys() - {"c1"}:
+            os.remove(cluster[name].data_directory + "/revocations")
+        reissue_credentials(cluster, ["server"])
     processes = list(list_accepting_processes(cluster))
     return processes and f"a revoked credential is accepted by {processes}"
 

@@ -7,7 +7,8 @@
 #include <set>
 
 #include "base/runtime/whole_file.h"
-#include "rpc/certificate.h"
+#include "rpc/authority_history.h"
+#include "rpc/received_revocations.h"
 #include "rpc/revocation_signature.h"
 #include "support/temporary_directory.h"
 #include "unit/rpc/tcp_transport_fixture.h"
@@ -27,6 +28,15 @@ std::shared_ptr<RevocationList> make_revocations(const std::string& name) {
   auto list = std::make_shared<RevocationList>();
   list->merge_entry(make_entry(name, true, 1));
   return list;
+}
+
+std::string create_earlier_release_authority() {
+  const CertificateChain authority = *create_authority_chain();
+  X509* certificate = authority.certificates.front().get();
+  X509_EXTENSION_free(
+      X509_delete_ext(certificate, X509_get_ext_by_NID(certificate, NID_netscape_comment, -1)));
+  EXPECT_GT(X509_sign(certificate, authority.key.get(), EVP_sha256()), 0);
+  return *encode_chain(authority);
 }
 
 TEST(RevocationListTest, ConvergesInEveryMergeOrder) {
@@ -237,17 +247,63 @@ TEST_F(CredentialChangeTest, SignatureCoversEveryFieldAndBothAuthorities) {
 }
 
 TEST_F(CredentialChangeTest, AuthorityOfAnEarlierReleaseAcceptsUnsignedEntriesUntilItIsPruned) {
-  const CertificateChain authority = *create_authority_chain();
-  X509* certificate = authority.certificates.front().get();
-  X509_EXTENSION_free(
-      X509_delete_ext(certificate, X509_get_ext_by_NID(certificate, NID_netscape_comment, -1)));
-  ASSERT_GT(X509_sign(certificate, authority.key.get(), EVP_sha256()), 0);
-  const std::string pem = *issue_credential(*encode_chain(authority), Role::kClient);
+  const std::string pem = *issue_credential(create_earlier_release_authority(), Role::kClient);
   const std::string renewed_pem = *renew_credential(next_authority_pem_, pem);
   const pb::Revocation entry = make_entry("leaked", true, 1);
   EXPECT_TRUE(is_authentic(*TlsContext::parse_credential(pem), entry));
   EXPECT_TRUE(is_authentic(*TlsContext::parse_credential(renewed_pem), entry));
   EXPECT_FALSE(is_authentic(*TlsContext::parse_credential(*prune_credential(renewed_pem)), entry));
+}
+
+TEST_F(CredentialChangeTest, RevokedServerOfAnEarlierReleasesAuthorityCannotRevokeOthers) {
+  const std::string authority_pem = create_earlier_release_authority();
+  const TlsContext client = *TlsContext::parse_credential(*issue_credential(authority_pem, Role::kClient));
+  const auto signed_list =
+      make_signed_list(*issue_credential(authority_pem, Role::kAdministrator), make_entry("leaked", true, 1));
+  signed_list->merge_entry(make_entry("unsigned", true, 1));
+  ReceivedRevocations received;
+  received.merge_entries(client, {.name = "leaked"}, make_revocations("servers")->get_entries());
+  received.merge_entries(client, {.name = "servers"}, signed_list->get_entries());
+  const RevocationList list = received.build_effective_list();
+  EXPECT_THAT(list.check_credential({.name = "servers"}), IsOk());
+  EXPECT_FALSE(list.check_credential({.name = "leaked"}));
+  EXPECT_FALSE(list.check_credential({.name = "unsigned"}));
+}
+
+TEST_F(CredentialChangeTest, HistoryFollowsOnlyTheRotationsOfTrustedAuthorities) {
+  const auto rotate_credential = [](const std::string& authority_pem, const std::string& pem) {
+    return *prune_credential(*renew_credential(authority_pem, pem));
+  };
+  const std::string last_authority_pem = *create_authority();
+  const std::string next_pem = rotate_credential(next_authority_pem_, server_pem_);
+  const std::string foreign_pem = *issue_credential(create_earlier_release_authority(), Role::kServer);
+  AuthorityHistory sender;
+  for (const std::string& pem : {next_pem, rotate_credential(last_authority_pem, next_pem),
+                                 rotate_credential(*create_authority(), foreign_pem)})
+    sender.add_own_certificates(*TlsContext::parse_credential(pem));
+  pb::RevocationList list =
+      make_signed_list(administrator_pem_, make_entry("signed", true, 1))->get_entries();
+  *list.add_entries() = make_entry("unsigned", true, 1);
+  list.add_renewed_certificates("malformed");
+  sender.export_certificates(list);
+
+  const TlsContext server =
+      *TlsContext::parse_credential(*issue_credential(last_authority_pem, Role::kServer));
+  AuthorityHistory history;
+  RevocationList known;
+  const auto count_authentic_entries = [&] {
+    return select_authentic_changes(history.list_authorities(server, known), known, list).entries_size();
+  };
+  EXPECT_EQ(count_authentic_entries(), 0);
+  history.merge_certificates(server, known, list);
+  EXPECT_EQ(count_authentic_entries(), 1);
+  pb::Revocation entry = make_entry(TlsContext::parse_credential(next_pem)->get_authority_name(), true, 1);
+  entry.set_kind(pb::Revocation::AUTHORITY);
+  known.merge_entry(entry);
+  EXPECT_EQ(count_authentic_entries(), 0);
+  history.add_own_certificates(
+      *TlsContext::parse_credential(rotate_credential(last_authority_pem, foreign_pem)));
+  EXPECT_EQ(count_authentic_entries(), 2);
 }
 
 TEST_F(CredentialChangeTest, ClientResumesAfterItsAuthorityIsReinstated) {
