@@ -6,6 +6,9 @@
 #include <sys/statfs.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+#include <array>
+
 #include "base/common/escape.h"
 #include "base/runtime/local_file.h"
 #include "base/runtime/whole_file.h"
@@ -14,6 +17,8 @@ namespace shoal {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::array kStackedFileSystemTypes{OVERLAYFS_SUPER_MAGIC, ECRYPTFS_SUPER_MAGIC, FUSE_SUPER_MAGIC};
 
 Result<bool> has_ext4_journal(dev_t device) {
   const fs::path link = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
@@ -29,6 +34,12 @@ Status require_journal(const fs::path& data_directory) {
   struct stat attributes{};
   if (::statfs(data_directory.c_str(), &file_system) != 0 || ::stat(data_directory.c_str(), &attributes) != 0)
     return make_file_error("stat", data_directory);
+  if (std::ranges::count(kStackedFileSystemTypes, file_system.f_type) > 0) {
+    return make_error(ErrorCode::kUnsupported,
+                      "data_directory={} is on overlayfs, eCryptfs or FUSE, so the journal of the underlying "
+                      "file system cannot be checked. Mount XFS or ext4 there; in a container, use a volume",
+                      escape_name(data_directory.native()));
+  }
   if (file_system.f_type != EXT4_SUPER_MAGIC) return {};
   const Result<bool> has_journal = has_ext4_journal(attributes.st_dev);
   if (!has_journal) {

@@ -11,7 +11,7 @@ namespace shoal {
 // Set to 1 in the environment of the servers of a disposable cluster, which may then use any file system.
 constexpr const char* kTestClusterVariable = "SHOAL_TEST_CLUSTER";
 
-// Fails with kUnsupported on such a file system, except in a test cluster.
+// Fails with kUnsupported on such a file system and on one that may hide it, except in a test cluster.
 Status check_file_system_journal(const std::filesystem::path& data_directory);
 
 }  // namespace shoal
