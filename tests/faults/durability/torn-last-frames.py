@@ -33,8 +33,8 @@ def check_files():
             node.start()
 
     def has_leader():
-        cluster.run_admin("confirm-disks", "--accept-data-loss")
-        return (cluster.get_set(1) or {}).get("leader")
+        is_confirmed = cluster.run_admin("confirm-disks", "--accept-data-loss").returncode == 0
+        return is_confirmed and (cluster.get_set(1) or {}).get("leader")
 
     if not wait_until(has_leader, 60):
         return "the set elects no leader"
