@@ -208,6 +208,8 @@ Task<> Rejoin::save_and_finish() {
   }
   if (!has_proof_) co_await node_.metadata.wait_until_saved();
   is_rejoining_ = false;
+  rejoin_term_ = node_.get_term();
+  rejoin_position_ = get_voting_position();
   accept_proof();
   node_.loop.get_logger().info("raft: rejoined: term={} last_index={}", node_.get_term(),
                                node_.engine.get_last_index());
@@ -228,6 +230,10 @@ pb::HighWaterMark Rejoin::get_own_mark() const {
   mark.set_boot_count(node_.metadata.get().boot_count());
   mark.set_term(node_.metadata.get_durable_term());
   mark.set_committed_index(std::min(node_.applier.get_commit_index(), node_.engine.get_durable_index()));
+  if (echoed_position_) {
+    mark.set_echoed_term(echoed_position_->term);
+    mark.set_echoed_index(echoed_position_->index);
+  }
   return mark;
 }
 
@@ -249,7 +255,36 @@ void Rejoin::add_marks(const Marks& marks) {
   for (const pb::HighWaterMark& mark : marks) add_mark(mark);
 }
 
+// The first mark may describe an earlier process. Only this process raises it afterwards.
+void Rejoin::add_store_mark(const pb::HighWaterMark& mark) {
+  add_mark(mark);
+  if (mark.member_id() != node_.get_id() || is_rejoining_ || !node_.is_running()) return;
+  const LogPosition received{mark.echoed_term(), mark.echoed_index()};
+  if (echoed_position_ && received > std::max(*echoed_position_, rejoin_position_))
+    return mark_restored(received);
+  const LogIndex index = get_own_mark().committed_index();
+  echoed_position_ = std::max({echoed_position_.value_or(received), received,
+                               LogPosition{node_.engine.get_term(index).value_or(0), index}});
+}
+
+// A process never removes an entry that it has marked as committed, and that entry's term is at most the
+// mark's. A loss that an administrator has accepted precedes the term in which the process rejoined.
+bool Rejoin::is_log_refuted_by(const pb::HighWaterMark& own_mark) const {
+  return own_mark.epoch() >= node_.metadata.get().epoch() && own_mark.term() >= rejoin_term_ &&
+         (own_mark.committed_index() > get_voting_position().index ||
+          node_.engine.get_term(own_mark.committed_index()) > own_mark.term());
+}
+
+// Such a process may have reused a term, so a catch-up could not repair its log.
+void Rejoin::mark_restored(LogPosition marked_position) {
+  node_.mark_diverged(
+      fmt::format("the process is behind its own mark, as after the restore of a virtual machine: term={} "
+                  "committed_index={}",
+                  marked_position.term, marked_position.index));
+}
+
 void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {
+  if (!is_rejoining_ && is_log_refuted_by(mark)) return mark_restored({mark.term(), mark.committed_index()});
   raise_high_water_mark(received_own_mark_, mark);
   const std::uint64_t boot_count = node_.metadata.get().boot_count();
   const bool is_boot_count_stale = mark.boot_count() > boot_count - (is_rejoining_ ? 1 : 0);

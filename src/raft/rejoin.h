@@ -9,6 +9,7 @@
 //   saved that epoch. They thereby refute a host mark that was left behind on another host or path.
 // - A replica publishes the rest of its high-water mark only once it has rejoined, so every such mark of its
 //   own that it receives earlier describes an earlier start. These marks lag: they refute and never prove.
+// - A replica that has rejoined, and is behind a mark of its own, was restored with its memory and diverges.
 // - Until it has rejoined, a replica durably bounds the acknowledged entries that its log may have lost.
 #pragma once
 
@@ -67,6 +68,8 @@ class Rejoin {
   void export_marks(Marks& marks) const;
   void add_mark(const pb::HighWaterMark& mark);
   void add_marks(const Marks& marks);
+  // As add_mark, for a mark from the configuration store.
+  void add_store_mark(const pb::HighWaterMark& mark);
 
  private:
   Task<> save_and_finish();
@@ -76,6 +79,8 @@ class Rejoin {
   void accept_proof();
   void withdraw_proof();
   void begin_epoch_after(std::uint64_t epoch);
+  [[nodiscard]] bool is_log_refuted_by(const pb::HighWaterMark& own_mark) const;
+  void mark_restored(LogPosition marked_position);
   void check_own_mark(const pb::HighWaterMark& mark);
   void merge_peer_mark(const pb::HighWaterMark& mark);
   void record_rollback(std::string_view evidence);
@@ -88,6 +93,9 @@ class Rejoin {
   bool has_proof_ = false;                   // True once rejoined.
   std::uint64_t confirmation_sequence_ = 0;  // Of the metadata record that has the confirmation.
   Term start_term_ = 0;
+  Term rejoin_term_ = 0;
+  LogPosition rejoin_position_;
+  std::optional<LogPosition> echoed_position_;  // See HighWaterMark.echoed_term.
   LogIndex start_last_index_ = 0;
   pb::HighWaterMark received_own_mark_;
   bool has_unsaved_marks_ = false;

@@ -153,7 +153,7 @@ Task<Result<std::vector<Bytes>>> Replica::read_unapplied_commands() {
 
 pb::HighWaterMark Replica::get_high_water_mark() const { return node_->rejoin.get_own_mark(); }
 
-void Replica::add_high_water_mark(const pb::HighWaterMark& mark) { node_->rejoin.add_mark(mark); }
+void Replica::add_high_water_mark(const pb::HighWaterMark& mark) { node_->rejoin.add_store_mark(mark); }
 
 Task<Result<pb::ReplicaComparison>> Replica::compare_replicas(bool scrub) {
   return node_->comparison.compare_replicas(scrub);

@@ -95,6 +95,30 @@ TEST_F(LostEntriesTest, OneCommittedMarkRefutesThreeOldSnapshots) {
   EXPECT_FALSE(has_leader_within(1min));
 }
 
+// A restored process equals one that has not yet made the reports that the store has.
+TEST_F(LostEntriesTest, StoreRefutesARestoredProcessWhoseLogHasPassedItsMark) {
+  leader->replica->add_high_water_mark(leader->replica->get_high_water_mark());
+  pb::HighWaterMark stored_mark = leader->replica->get_high_water_mark();
+  stored_mark.set_committed_index(stored_mark.committed_index() + 1);
+  stored_mark.set_echoed_index(stored_mark.committed_index());
+  second_follower->machine.lose_power();
+  group.write_commands(5);
+  raft::raise_high_water_mark(stored_mark, leader->replica->get_high_water_mark());
+  leader->replica->add_high_water_mark(stored_mark);
+  EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::DIVERGED);
+  EXPECT_FALSE(has_leader_within(1min));
+}
+
+TEST_F(LostEntriesTest, PeerRefutesARestoredProcessBeforeAnElection) {
+  simulation.run_for(1s);
+  pb::HighWaterMark mark = first_follower->replica->get_high_water_mark();
+  mark.set_committed_index(mark.committed_index() + 1);
+  leader->machine.lose_power();
+  second_follower->replica->add_high_water_mark(mark);
+  EXPECT_FALSE(has_leader_within(1min));
+  EXPECT_EQ(first_follower->get_status().role(), pb::ReplicaStatus::DIVERGED);
+}
+
 TEST_F(LostEntriesTest, DamagedLastFrameIsReportedUntilTheThirdMemberReturns) {
   damage_last_frame(
       [](simulator::FileContent& content, std::uint64_t offset) { content.flip_bit(offset, 0); });
