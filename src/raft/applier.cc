@@ -89,7 +89,7 @@ void Applier::apply_entry(const LogEntry& entry) {
               entry.term, applied.index, applied.term);
   SHOAL_CHECK(entry.index <= commit_index_, "only a committed entry applies: index={} commit_index={}",
               entry.index, commit_index_);
-  verify_entry_checksum(entry);
+  verify_entry_checksum(entry, ChecksumScope::kSmallPart);
   if (get_kind(entry) == EntryKind::kCommand && !prepare_known_command(node_, entry)) return;
   std::any result;
   node_.engine.begin_entry(entry.index);

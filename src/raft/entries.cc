@@ -17,10 +17,11 @@ Status validate_command(const LogEntry& entry) {
 
 }  // namespace
 
-void encode_entry(const LogEntry& entry, wire::Append& append, std::vector<Bytes>& payloads) {
+void encode_entry(const LogEntry& entry, ChecksumScope verified_scope, wire::Append& append,
+                  std::vector<Bytes>& payloads) {
   append.add_terms(entry.term);
   append.add_kinds(entry.kind);
-  append.add_checksums(verify_entry_checksum(entry));
+  append.add_checksums(verify_entry_checksum(entry, verified_scope).get_sum());
   append.add_payload_counts(static_cast<std::uint32_t>(entry.payloads.size()));
   payloads.push_back(entry.command);
   payloads.insert(payloads.end(), entry.payloads.begin(), entry.payloads.end());
@@ -54,7 +55,7 @@ Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, 
     entry->payloads.assign(next_payload, next_payload + payload_count);
     next_payload += payload_count;
     entry->checksum = compute_entry_checksum(*entry);
-    if (entry->checksum != append.checksums(position))
+    if (entry->checksum->get_sum() != append.checksums(position))
       return make_error(ErrorCode::kInvalidArgument, "entry checksum mismatch: index={}", entry->index);
     SHOAL_TRY(validate_command(*entry));
     previous_term = entry->term;

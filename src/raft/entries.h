@@ -34,7 +34,8 @@ inline std::uint64_t get_charged_bytes(const LogEntry& entry) {
   return entry.get_byte_count() + kOverheadBytes;
 }
 
-void encode_entry(const LogEntry& entry, wire::Append& append, std::vector<Bytes>& payloads);
+void encode_entry(const LogEntry& entry, ChecksumScope verified_scope, wire::Append& append,
+                  std::vector<Bytes>& payloads);
 // Fails with kInvalidArgument unless the entries can follow the previous entry in a log of `leader_term`.
 Result<std::vector<LogEntryPointer>> decode_entries(const wire::Append& append, std::vector<Bytes> payloads,
                                                     Term leader_term);

@@ -38,6 +38,7 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
     return;
   }
   pending_bytes_ += byte_count;
+  entry->checksum = compute_entry_checksum(*entry);
   append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency, deadline});
 }
 
@@ -84,6 +85,7 @@ void Proposals::append_or_queue_proposal(Proposal proposal) {
 }
 
 void Proposals::append_unconditionally(std::shared_ptr<LogEntry> entry) {
+  entry->checksum = compute_entry_checksum(*entry);
   append_entry(std::move(entry));
   flush();
 }
@@ -91,7 +93,6 @@ void Proposals::append_unconditionally(std::shared_ptr<LogEntry> entry) {
 LogIndex Proposals::append_entry(std::shared_ptr<LogEntry> entry) {
   const LogIndex index = entry->index = node_.engine.get_last_index() + 1;
   entry->term = node_.get_term();
-  entry->checksum = compute_entry_checksum(*entry);
   node_.engine.append(std::move(entry));
   return index;
 }

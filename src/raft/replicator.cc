@@ -49,7 +49,11 @@ bool Replicator::send_batch(std::span<const LogEntryPointer> read_entries) {
                          packet->payloads.size() + entry->payloads.size() >= kMaxPayloadCount)) {
       break;
     }
-    encode_entry(*entry, *packet->envelope.mutable_append(), packet->payloads);
+    // The follower refuses a damaged bulk payload. The leader's own write, or else this check, ends its
+    // repetition.
+    const ChecksumScope scope = entry->index > node_.engine.get_durable_index() ? ChecksumScope::kSmallPart
+                                                                                : ChecksumScope::kWholeEntry;
+    encode_entry(*entry, scope, *packet->envelope.mutable_append(), packet->payloads);
     byte_count += entry_bytes;
   }
   if (next_index_ == first_index) return false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/payload_checksum.h"
 #include "protocol/protocol_limits.h"
 #include "routing/call_age.h"
 #include "rpc/message_codec.h"
@@ -166,6 +167,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
       set_call_age(request, reply.send_time - call_start_time);
     description_sender_.prepare_attempt(request, reply.send_time);
     ++statistics_.request_count;
+    if (!payloads.empty()) request.set_payload_checksum(compute_payload_checksum(payloads));
     Message message = encode_message(request, payloads);
     message.is_independent = is_independent(request);
     const Status delivery =

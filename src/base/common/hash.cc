@@ -4,9 +4,12 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/common/vector_hash.h"
+
 namespace shoal {
 
 std::uint64_t hash_bytes(std::string_view bytes, std::uint64_t seed) {
+  if (bytes.size() > XXH3_MIDSIZE_MAX) return hash_long_input(bytes, seed);
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "protocol/payload_checksum.h"
 #include "state/namespace/blockers.h"
 
 namespace shoal {
@@ -10,8 +11,9 @@ namespace {
 // Clears the fields of `request` that the log does not need while `function` runs.
 auto run_without_unlogged_fields(pb::SetRequest& request, const auto& function) {
   const absl::Cleanup restore_fields = [&request, token = request.leader_token(),
-                                        age_ms = request.call_age_ms(),
-                                        is_writeback = request.is_writeback()] {
+                                        age_ms = request.call_age_ms(), is_writeback = request.is_writeback(),
+                                        checksum = request.payload_checksum()] {
+    request.set_payload_checksum(checksum);
     request.set_leader_token(token);
     request.set_call_age_ms(age_ms);
     request.set_is_writeback(is_writeback);
@@ -19,6 +21,7 @@ auto run_without_unlogged_fields(pb::SetRequest& request, const auto& function) 
   request.clear_leader_token();
   request.clear_call_age_ms();
   request.clear_is_writeback();
+  request.clear_payload_checksum();
   return function();
 }
 
@@ -30,6 +33,7 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
   Status status;
   while (true) {
     if (status) status = co_await admit_mutation(admission_, mutation);
+    if (status) status = verify_payload_checksum(request, mutation.payloads);
     if (!status) {
       if (try_refuse_unlogged(mutation, status, response)) co_return;
       mutation.lock_ticket.leave_queue();

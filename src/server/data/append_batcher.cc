@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/file_lock_rules.h"
+#include "protocol/payload_checksum.h"
 #include "protocol/protocol_limits.h"
 #include "routing/chunk_content.h"
 #include "state/namespace/inodes.h"
@@ -208,6 +209,12 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   }
   for (const SetReply& reply : co_await await_all(context_.loop, std::move(writes)))
     SHOAL_CO_TRY(reply.get_status());
+  for (std::size_t offset = 0; const auto& item : batch) {
+    const Bytes copy = content.slice(offset, item->payloads.front().size());
+    SHOAL_CO_TRY(verify_payload_checksum(item->request, std::span(&copy, 1)));
+    SHOAL_CO_TRY(verify_payload_checksum(item->request, item->payloads));
+    offset += copy.size();
+  }
   pb::StagedAppend staged;
   staged.set_data_epoch(stripes.data_epoch());
   staged.set_offset(outcome.offset());
@@ -218,7 +225,11 @@ Task<Status> AppendBatcher::propose_item(QueuedRequest& item, std::vector<Bytes>
                                          pb::SetCommand plan) {
   pb::SetResponse response;
   set_call_age(item.request, context_.loop.now() - item.call_start_time);
+  const std::uint32_t checksum = item.request.payload_checksum();
+  // A staged append logs only a part of its verified payload.
+  if (plan.has_staged_append()) item.request.set_payload_checksum(compute_payload_checksum(payloads));
   co_await proposer_.propose(item.request, std::move(payloads), response, Urgency::kImmediate, &plan);
+  item.request.set_payload_checksum(checksum);
   const Status status = to_status(response.outcome());
   if (status.code() != ErrorCode::kStalePlan) item.response.set_value(std::move(response));
   co_return status;

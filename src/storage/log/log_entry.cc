@@ -5,19 +5,30 @@
 #include "storage/blob/blob_location.h"
 
 namespace shoal {
+namespace {
 
-std::uint32_t compute_entry_checksum(const LogEntry& entry) {
-  std::uint64_t checksum = hash_bytes(entry.command.view());
+EntryChecksum compute_checksum(const LogEntry& entry, ChecksumScope scope) {
+  EntryChecksum checksum{.small_part = static_cast<std::uint32_t>(hash_bytes(entry.command.view()))};
   for (const Bytes& payload : entry.payloads) {
-    if (!storage::is_bulk(payload.size())) checksum += hash_bytes(payload.view());
+    const bool is_bulk = storage::is_bulk(payload.size());
+    if (is_bulk && scope == ChecksumScope::kSmallPart) continue;
+    (is_bulk ? checksum.bulk_part : checksum.small_part) +=
+        static_cast<std::uint32_t>(hash_bytes(payload.view()));
   }
-  return static_cast<std::uint32_t>(checksum);
+  return checksum;
 }
 
-std::uint32_t verify_entry_checksum(const LogEntry& entry) {
-  const std::uint32_t checksum = compute_entry_checksum(entry);
-  SHOAL_CHECK(entry.checksum.value_or(checksum) == checksum, "a log entry is damaged in memory: index={}",
-              entry.index);
+}  // namespace
+
+EntryChecksum compute_entry_checksum(const LogEntry& entry) {
+  return compute_checksum(entry, ChecksumScope::kWholeEntry);
+}
+
+EntryChecksum verify_entry_checksum(const LogEntry& entry, ChecksumScope scope) {
+  if (!entry.checksum) return compute_entry_checksum(entry);
+  EntryChecksum checksum = compute_checksum(entry, scope);
+  if (scope == ChecksumScope::kSmallPart) checksum.bulk_part = entry.checksum->bulk_part;
+  SHOAL_CHECK(checksum == *entry.checksum, "a log entry is damaged in memory: index={}", entry.index);
   return checksum;
 }
 

@@ -78,7 +78,7 @@ std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& b
   std::vector<std::string_view> contents;
   frame.locations.clear();
   for (const LogEntryPointer& entry : frame.entries) {
-    verify_entry_checksum(*entry);
+    verify_entry_checksum(*entry, ChecksumScope::kWholeEntry);
     append_entry_metadata(metadata, *entry, frame.locations);
     for (const Bytes& payload : entry->payloads) contents.push_back(payload.view());
   }
