@@ -32,8 +32,19 @@ after the read, and repeats the rare racing read on a snapshot. Digests and chec
 **Log entries.** With record checksums alone, `diverged-leader-serves-reads` still failed once in a few runs under load. The leader had sent its
 flipped copy of the entry to the third member before it stopped, which left the other two disputed. `flipped-log-entry-is-replicated` forces that.
 An entry now gets a checksum when it is proposed. It is verified when the entry is sent, received, written and applied: five hashes on a leader and three
-on a follower, or about 1 µs on the leader for a file of 4 KiB, extrapolated from the table. Payloads of 64 KiB and more are left out. Even one hash would add about
+on a follower, or about 1 µs on the leader for a file of 4 KiB, extrapolated from the table. Payloads of 64 KiB and more were left out at first, since one hash added about
 40 µs for each MiB to the event loop's 54 to 61 µs.
+
+**Written content.** XXH3's CPU dispatch gives equal hashes in 15 to 18 µs for a cached MiB, and 77 to 81 ns for 4 KiB (three runs on a loaded machine). All long inputs now use it.
+The client hashes a request's payloads, and the leader verifies that just before it computes the entry's checksum. A mismatch is a retry, since any client could cause a stop.
+
+| Process | Added hashes of a bulk payload |
+|---|---|
+| Client | One for each attempt |
+| Leader | Two at the proposal, and one in its log write. One more for each send after that write |
+| Follower | One on receipt, and one in its log write |
+
+Sends before the leader's own write, and the application of an entry, skip bulk payloads: a later hash covers them. The existing block checksums became faster. No end-to-end rate was measured.
 
 **A leader in the minority.** It stops serving once no quorum shares its write checksums. Stepping down would cancel its comparison, and
 three different states would then pass the leadership around without ever being found disputed. The cost is one index scan without service.

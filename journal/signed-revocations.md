@@ -13,12 +13,12 @@ A new client cannot distinguish such an entry from a forged one.
 | Ignore them | Rejected: after the upgrade, new clients would accept a revoked server |
 | Accept them until the first signed entry arrives | Rejected: a revoked server that answers first sends none |
 | Exempt certificates that this release issued | Rejected: a renewed copy of a revoked credential would be valid |
-| A marker in the authority's certificate makes signatures mandatory | Chosen: the receiver's own file decides. An upgraded cluster is protected only after a rotation |
+| A marker in the authority's certificate makes signatures mandatory | Chosen: the receiver's own file decides. An upgraded cluster's servers are protected only after a rotation. Clients treat such entries as unverified |
 
 ## Lifetime of a signature
 
 Administrator credentials do not expire. Verification ignores the revocation of the signer: otherwise revoking an
-administrator would reinstate names, and the merge order would matter. After a rotation nobody can verify the previous
+administrator would reinstate names, and the merge order would matter. After a complete rotation nobody can verify the previous
 authority's signatures, so `revoke-authority` signs every entry again with the next version.
 
 A signature with its certificate adds about 520 bytes, so the limit of 100,000 names became one of bytes.
@@ -34,12 +34,24 @@ new clients and an erased store accepted revoked names. `access/rotation-drops-r
 | `prune` keeps the previous authority for signatures | Rejected: newly issued files lack it |
 | Clients enforce such a revocation until a verified entry revokes its sender | Chosen. A client reads the list of the affected server before it sends a request, so the order of the replies does not matter |
 | Servers accept such a revocation from one peer | Rejected: one server could then exclude the administrator |
-| Servers accept it from two peers | Chosen. A server that reaches only one holder remains a known issue |
+| Servers accept it from two peers | Chosen. One holder needs the [authority history](#previous-authorities) |
 
 The cost: a server that is not yet revoked can make its clients refuse others, as on 69df01d7, and two servers can revoke a name together.
 `ClientIgnoresARevocationThatNoAdministratorHasSigned` never revoked its forging server, so its input equals that of an incomplete rotation.
 `RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` replaces it, with the same forgeries.
 `ClientRefusesAServerThatAnotherReportsAsRevoked` now signs the server's own reinstatement, which otherwise never reached the rule under test.
+
+## Previous authorities
+
+With one holder and no `revoke-authority`, the other servers still accepted a revoked name.
+
+| Option | Result |
+|---|---|
+| `prune` signs the entries again, or a holder refuses a pruned file | Rejected: `issue` also makes a file without the previous authority, for a server that holds nothing |
+| Servers enforce one peer's entry in memory, as clients do | Rejected: if they relay it, revoking the forger no longer ends it. Otherwise it does not reach all servers |
+| `renew` states the previous authority's key in the new certificate, and servers store and relay that certificate | Chosen. It needs no step of the administrator, and no server can forge it |
+
+A previous authority can revoke but not reinstate, and only until it is revoked. So `revoke-authority` now renews the signatures first: an interruption leaves every entry verifiable.
 
 ## Large lists
 

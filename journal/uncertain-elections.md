@@ -32,7 +32,25 @@ pausing the store's followers never hit it. `DiskConfirmationTest` supplies the 
 
 **Two damaged last frames.** Four runs damaged both copies of an acknowledged frame: by a flipped bit or by zeros, with one or all hosts rebooted. Each gave `ENOENT`
 and `healthy`, on 69df01d7 too. Commit 4e608428 made that election wait for a consent that covers only the frames. Confirming the disks would not do, since two
-confirmed members could elect without the third. It was rejected: the loss needs two damaged disks, whereas every power loss that tears two writes would need an administrator.
+confirmed members could elect without the third. It was rejected at first, on the guess that most power losses under load would need an administrator.
+`PowerLossTest` measures that, with 200 power losses of all members of one set for each load. A write in flight is dropped, kept, or torn by blocks or sectors, with equal probability.
+
+| Load | Power losses that need consent |
+|---|---|
+| None, or one write of 4 KiB every 10 ms | 0 |
+| 16 writers of 4 KiB without a pause | 3 |
+| 256 such writers (not kept in the test, for its run time) | 6 |
+| 8 such writers of 64 KiB | 8 |
+
+By extrapolation, 133 saturated sets need one command after 87% or more of their power losses. No real device was measured.
+A set continues alone if fewer than two frames are invalid, or if the elected log reaches the last index of their headers.
+
+| Evidence that a write never completed | Why it is no proof (reasoned, not built) |
+|---|---|
+| A sector of zeros | Damage zeroes sectors too |
+| A sector that still has a salted fill pattern, or an unwritten extent | A disk that acknowledges a sync from a volatile cache leaves the same. That is the likeliest cause of two damaged last writes |
+| No commit record follows the frame | It proves something only if it is synced before the acknowledgement, which doubles every commit's syncs |
+| The leader's log is intact and lacks the entry | Two followers commit without the leader's sync |
 
 **Forgotten terms.** A restored disk also forgets terms, so the confirmed members reused one. In `restored-disk-forgets-terms` the absent member then
 had the "more recent" log, won an election, and rolled back a file that was acknowledged *after* the confirmation. If it lost, two different entries with one
@@ -68,4 +86,5 @@ A dropped incoming move, and a handoff that the store has not recorded, were not
 
 `restored-disk-confirmed` writes while the store and a member are down, so it has a second set as a [witness](witness-lease.md).
 `torn-last-frames`, `power-loss-on-real-file-system`, the simulator and the Raft unit tests give the consent for two torn frames, and still require every acknowledged change.
+`torn-last-frames` also repeats the command until it succeeds: one run confirmed the set before the store's members had started.
 The tests that need a confirmation pass `--accept-data-loss`.

@@ -23,3 +23,6 @@ the inode block. By the same reasoning any growth of an extent tree has that win
 **Decision.** A server refuses that file system. The exemption is an environment variable and no setting: it must not end up in a
 deployment's `server.toml`, and the harnesses also start earlier releases, which refuse unknown keys. Limiting it to loopback addresses
 would have broken the test clusters in network namespaces.
+
+**Stacked file systems.** overlayfs reports its own type and device, so the check passed over unjournaled ext4 (`overlayfs-is-refused`).
+Its `upperdir` option names a path of another mount namespace in a container, so a server refuses overlayfs. It refuses eCryptfs and FUSE for the same reason, without a test.

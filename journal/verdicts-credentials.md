@@ -4,7 +4,7 @@ Row: "A client has reached no server that knows of a server credential's revocat
 
 | Effect | Test | Verdict |
 |---|---|---|
-| The revoked server makes the client refuse the others | `LeakedServerTest.RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` | Fixed by [signatures](signed-revocations.md) for an authority of this release. Open for an earlier authority, until its rotation |
+| The revoked server makes the client refuse the others | `LeakedServerTest.RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers`, `RevokedServerOfAnEarlierReleasesAuthorityCannotRevokeOthers` | Fixed by [signatures](signed-revocations.md), under every authority. No fix if 0.3.0 stored its revocation: two servers then send unsigned entries against each other, and either may be the revoked one. Open if only a pruned authority has signed it |
 | The client accepts the revoked server | `client-accepts-revoked-server.alone` | No fix is possible. A second model [tried to refute this](verdicts.md#second-readings) |
 
 Two histories: in A, the client's `servers` lists only S, and S is valid. In B, the administrator has revoked S on servers that the
@@ -23,3 +23,20 @@ and would let a wrong clock stop the cluster.
 | Require a reachable store | The test would pass, because it stops that store. But the holder can run one, and mounts must start without it |
 | Name the volume in the client's file | The test would pass, because S serves another volume. But a former member knows the id |
 | Keep the list on the client's disk | It helps a host that has connected since the revocation, but not the new client of the two histories |
+
+## A rotation without `revoke-authority`
+
+| Case | Test | Verdict |
+|---|---|---|
+| The files were renewed, and one server has the entry | `rotation-drops-revocations` | Fixed by the [authority history](signed-revocations.md#previous-authorities) |
+| A stopped cluster's files were all issued anew, also one with the revoked name | Its variant `reissued` covers two holders | Open with one holder |
+
+## Review of the changed tests
+
+A model that had not written commit 790ccce8 read its changes of tests.
+
+| Test | Result |
+|---|---|
+| `RevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` | It keeps all four forgeries, and also requires that the forger is refused. But it is weaker than the test that it replaced: a server that is not revoked may now make its clients refuse the others, as on 69df01d7 |
+| `ClientRefusesAServerThatAnotherReportsAsRevoked` | Stricter: the server's own reinstatement is now signed |
+| `UnsignedEntrySpreadsFromTwoServersButNotFromOne` | Only renamed. Its two holders are also a majority of the store, so only `rotation-drops-revocations.reissued` tests the rule of two holders |

@@ -5,11 +5,12 @@
 | A disk zeroes part of its last log write | `damaged-last-frame-confirmed.zeroed`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Turned into a clear error | The first two lost a file before. The command now names the invalid write and refuses. With consent, the absent member saves the change |
 | A restored disk is confirmed | `restored-disk-confirmed` | No fix is possible | Histories 1 and 2 below. The command needs consent, ids are skipped, and the absent member saves what its log has |
 | A virtual machine is restored with its memory, and no running server has a later mark of it | None | No fix is possible | Histories 3 and 4 below |
-| The same, but the store or a running member has a later mark | None | Open | See the review below |
-| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `torn-last-frames` has history 5 | Open, as a trade-off | No server can tell histories 5 and 6 apart, but a wait for consent would report the loss. It was [rejected](uncertain-elections.md), since it needs an administrator in history 5 too |
+| The same, but the store or a running member has a later mark | `StoreRefutesARestoredProcessWhoseLogHasPassedItsMark`, `PeerRefutesARestoredProcessBeforeAnElection` | Turned into a clear error, from the mark's arrival | [Below](#a-restored-process). Open if only another member's mark is later |
+| Both copies of a last log write are damaged at a reboot, and the third member lacks it | `two-damaged-last-frames` | Turned into a clear error | It gave `ENOENT` before. Histories 5 and 6 below now both [wait for consent](uncertain-elections.md) |
 | A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
-| A leader's state differs: other memory | None | Open | ext4 gives the same result, but the fault model covers a replica that diverges or has flipped bits. A flipped bit in a filter, or in a key of RocksDB's memtable or block cache, can hide a record from a lookup. A request, a bulk payload of a cached log entry and the decoded tables of leases and transactions have no checksum. Only reading two replicas would cover them all |
-| ext4 without a journal | `unjournaled-ext4-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
+| A leader's state differs: written content | `flipped-payload-is-stored`, and the scenario `flipped-payloads` | Fixed | Replicas stored the flipped bit before. See [record-checksums.md](record-checksums.md) |
+| A leader's state differs: other memory | None | Open | A filter, a key of RocksDB's memtable or block cache, the tables of leases and transactions, a decoded request, a chunk during its rewrite, and a reply have no checksum. ext4 gives the same result, and the design's P1 names only crashes and power losses. But P3 has no exception, and the fault model covers a replica with flipped bits. A fix is possible, though not by a checksum: two replicas would execute each request from the client's own bytes, and the client would compare their replies |
+| ext4 without a journal | `unjournaled-ext4-is-refused`, `overlayfs-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
 
 A set has the members A, B and C. B receives nothing after time T.
 
@@ -20,8 +21,21 @@ A set has the members A, B and C. B receives nothing after time T.
 5. All lose power while A and C write a change, so both writes are torn. All start.
 6. A and C acknowledge that change, all lose power, and the same sectors are then zeroed on both disks. All start.
 
-In each pair, A, B and the store have the same disks and memory. The set continues in 1, 3 and 5, where at most one replica has failed, so it does in 2, 4 and 6.
+In each pair, A, B and the store have the same disks and memory. The set continues in 1 and 3, where one replica has failed, so it does in 2 and 4.
 A hypervisor's generation id could tell 3 from 4 only where the hypervisor provides one.
+
+## A restored process
+
+| Rule | Result |
+|---|---|
+| Every election respects all members' marks | Rejected on paper. A restored leader needs no election, and the mark of a member whose entries a confirmation has dropped could block later elections |
+| A running member diverges if its log lacks the entry of its own mark | Chosen for a peer's mark of the same epoch. It was the first guess for the store's too. But the store merges a heartbeat before it replies, so an election or new writes erase that evidence |
+| The mark also has the commit position at the store's last reply | Chosen. Only a reply raises that position, so a restored process receives the later one first |
+| The member counts as rolled back and is caught up | Rejected on paper. It may have given one index and term to two entries |
+
+Until the mark arrives, normally with the next heartbeat's reply, the running members have history 3 with a slow store, in which P6 requires service.
+The store's first reply to a process refutes nothing, since it may describe an earlier disk, and a diverged member cannot be a revival's survivor.
+The tests inject the marks of the lost history. No virtual machine was restored.
 
 ## Review by a second model
 

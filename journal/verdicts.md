@@ -8,7 +8,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Row | Verdict | Evidence |
 |---|---|---|
 | Writeback to a full set | Fixed. No bug for cached holes, a long rebuild and another program's files: `msync` gives `ENOSPC` | [space](verdicts-space.md) |
-| A restored virtual machine or disk | Fixed: dropped entries are saved. No fix without a later mark. Open for a virtual machine with one | [disks](verdicts-disks.md) |
+| A restored virtual machine or disk | Fixed: dropped entries are saved, and a later mark stops a virtual machine. No fix before a mark arrives. Open if only another member's mark is later | [disks](verdicts-disks.md) |
 | A revival undoes half of a rename | Fixed for a directory with two names. No fix for a lost name. Open for two names of an inode on an intact set | [recovery](verdicts-recovery.md) |
 | A set misses another's revival | Fixed | [recovery](verdicts-recovery.md) |
 | A revival goes uncounted | Fixed. Open if it preceded 0.3.0 and the set was drained | [recovery](verdicts-recovery.md) |
@@ -22,11 +22,11 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `fsck` omits a file that changed after a revival | Fixed | [recovery](verdicts-recovery.md) |
 | A release before 0.3.0 zeroed files | Fixed. Open if the set was drained or revived again | [recovery](verdicts-recovery.md) |
 | `fsck` reports an intact file | Fixed. A check of all files still gives a spurious `EIO` | [recovery](verdicts-recovery.md) |
-| A leader's state differs | Fixed. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
-| A client accepts a revoked server | No fix. Fixed for its forged revocations, which are open with an earlier authority | [credentials](verdicts-credentials.md) |
-| *New:* two damaged last log writes | Open, as a trade-off | [disks](verdicts-disks.md), and below |
+| A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
+| A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
+| *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
 | *New:* a confirmation drops half of a rename or a move | Fixed for a recorded outgoing move. Otherwise open | [uncertain-elections.md](uncertain-elections.md) |
-| *New:* ext4 without a journal | Fixed. Open below overlayfs, whose `statfs` type skips the check (read, not tested) | [unjournaled-ext4.md](unjournaled-ext4.md) |
+| *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
 | *New:* a degraded set without a witness stops | Open, as a trade-off that narrows P6 | [witness-lease.md](witness-lease.md) |
@@ -69,7 +69,7 @@ A model that had written none of these verdicts tried to refute them, by reading
 
 | Verdict | Attempt | Result |
 |---|---|---|
-| No fix for two damaged last writes | The equal histories exclude a repair, but not an error | Refuted: a prototype waited for consent. An unattended return after a power loss was preferred |
+| No fix for two damaged last writes | The equal histories exclude a repair, but not an error | Refuted. The set now waits for consent |
 | Memory without a checksum is no bug | Compared with the fault model, where a replica with flipped bits has no effect | Refuted: a false `ENOENT` breaks P3. A hash of large payloads was omitted for its cost, and a flipped request reaches all replicas |
 | A revived source's wait is a clear error | Compared the effects on clients | Refuted: calls still time out, now on every set |
 | No fix for a client that accepts a revoked server | Ask a second server, or require a recent signed list | Stands. The revoked credential can answer twice, and a list that was signed just before the revocation is recent |
