@@ -63,6 +63,11 @@ Task<> wait_after_overload(EventLoop& loop, Backoff& backoff, const pb::SetReque
   co_await backoff.wait();
 }
 
+Message encode_with_checksum(pb::SetRequest& request, const std::vector<Bytes>& payloads) {
+  request.set_payload_checksum(compute_payload_checksum(payloads));
+  return encode_message(request, payloads);
+}
+
 }  // namespace
 
 SetReply make_reply(const Status& status) {
@@ -167,8 +172,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
       set_call_age(request, reply.send_time - call_start_time);
     description_sender_.prepare_attempt(request, reply.send_time);
     ++statistics_.request_count;
-    if (!payloads.empty()) request.set_payload_checksum(compute_payload_checksum(payloads));
-    Message message = encode_message(request, payloads);
+    Message message = encode_with_checksum(request, payloads);
     message.is_independent = is_independent(request);
     const Status delivery =
         co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
