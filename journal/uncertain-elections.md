@@ -86,5 +86,5 @@ A dropped incoming move, and a handoff that the store has not recorded, were not
 
 `restored-disk-confirmed` writes while the store and a member are down, so it has a second set as a [witness](witness-lease.md).
 `torn-last-frames`, `power-loss-on-real-file-system`, the simulator and the Raft unit tests give the consent for two torn frames, and still require every acknowledged change.
-`torn-last-frames` also repeats the command until it succeeds: one run confirmed the set before the store's members had started.
+`torn-last-frames` also waits for every start, and repeats the command until it succeeds: two runs confirmed the set before the store's members had started.
 The tests that need a confirmation pass `--accept-data-loss`.

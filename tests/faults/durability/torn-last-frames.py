@@ -33,6 +33,10 @@ def check_files():
             node.start()
 
     def has_leader():
+        # The command omits a group of which no member answers yet.
+        started_nodes = [node for node in cluster.nodes.values() if node.process]
+        if any(f"started: pid={node.process.pid} " not in node.read_log() for node in started_nodes):
+            return False
         is_confirmed = cluster.run_admin("confirm-disks", "--accept-data-loss").returncode == 0
         return is_confirmed and (cluster.get_set(1) or {}).get("leader")
 
