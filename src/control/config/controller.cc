@@ -242,6 +242,10 @@ Task<Status> Controller::run_pass() {
   }
   updater_.refresh_usage();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
+    plan_recovery_after_elections(monitor_, loop_, change);
+    return Status();
+  }));
+  SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
     if (has_unrepaired_revival(monitor_))
       plan_recovery(configuration_, loop_.generate_random() | 1U, /*checks_all_files=*/true, change);
     plan_set_repairs(monitor_, options_.replacement_delay, change);

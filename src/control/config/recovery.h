@@ -13,6 +13,7 @@
 
 #include "base/runtime/async.h"
 #include "control/config/config_store.h"
+#include "control/config/server_monitor.h"
 #include "routing/repair_request.h"
 
 namespace shoal {
@@ -20,6 +21,11 @@ namespace shoal {
 // Adds step 1 to `change`, whose version must be final. A running recovery is superseded.
 void plan_recovery(const Configuration& configuration, std::uint64_t incarnation_id, bool checks_all_files,
                    pb::ConfigurationChange& change);
+
+// Adds step 1 to `change` if a leader reports an uncertain election that its SetRecord lacks. Such a set
+// waits for the recovery like a revived one.
+void plan_recovery_after_elections(const ServerMonitor& monitor, EventLoop& loop,
+                                   pb::ConfigurationChange& change);
 
 class RecoveryRunner {
  public:

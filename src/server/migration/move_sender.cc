@@ -197,18 +197,9 @@ Task<> MoveSender::run_outgoing_moves() {
 }
 
 Task<Status> MoveSender::adopt_missed_moves() {
-  const bool is_revived = context_.log.get_revival_version() != 0;
-  if (!is_revived && !context_.log.has_uncertain_election()) co_return {};
+  if (context_.log.get_revival_version() == 0 && !context_.log.has_uncertain_election()) co_return {};
   pb::SetCommand command;
   *command.mutable_adopt_moves() = find_missed_moves(context_.state, context_.moves, context_.layout);
-  if (!is_revived) {
-    // An incoming move would bring no records, and only the recovery of a revival marks their files.
-    auto& moves = *command.mutable_adopt_moves()->mutable_moves();
-    const auto is_incoming = [this](const pb::Move& move) {
-      return move.destination().id() == context_.state.get_set_id();
-    };
-    moves.erase(std::remove_if(moves.begin(), moves.end(), is_incoming), moves.end());
-  }
   if (command.adopt_moves().moves().empty()) co_return {};
   co_return to_status((co_await context_.propose(command)).outcome());
 }

@@ -46,6 +46,11 @@ Task<> LeaderContext::wait_for_verified_ownership() {
 }
 
 bool LeaderContext::is_awaiting_recovery() const {
+  if (state.get_identity().has_lost_after()) {
+    const Result<std::uint64_t> election_flag =
+        get_integer_record(state.store, make_uncertain_election_key());
+    if (!election_flag || *election_flag != 0) return true;
+  }
   const std::uint64_t revival_version = log.get_revival_version();
   // A revival by an earlier release has no lost_after.
   return revival_version > state.get_incarnation().version() &&

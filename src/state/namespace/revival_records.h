@@ -9,6 +9,12 @@ namespace shoal {
 // -> the version of the last revival after which the set has verified its ownership
 inline std::string make_verified_revival_key() { return make_key(Table::kIdentity) + 'V'; }
 
+// -> 1 from an uncertain election until the fence of the next recovery
+inline std::string make_uncertain_election_key() { return make_key(Table::kIdentity) + 'U'; }
+
+// SetIdentity.lost_after of an uncertain election. Most lose nothing, so no timestamp alone marks a file.
+constexpr Timestamp kNoKnownLoss = UINT64_MAX;
+
 // -> the timestamp of the last command that the survivor of a revival had
 inline std::string make_survivor_time_key(std::uint64_t revival_version) {
   return make_key(Table::kIdentity, std::uint8_t{'S'}, revival_version);

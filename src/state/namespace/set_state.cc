@@ -97,6 +97,15 @@ Status SetState::set_incarnation(const pb::SetIncarnation& request) {
     return make_error(ErrorCode::kConflict, "replica set {} has passed the recovery with version={}", set_id_,
                       next.version());
   }
+  SHOAL_ASSIGN(const std::uint64_t election_flag, get_integer_record(store, make_uncertain_election_key()));
+  if (election_flag != 0) {
+    if (next.version() == get_incarnation().version()) {
+      return make_error(ErrorCode::kConflict,
+                        "replica set {} may have lost changes of the recovery with version={}", set_id_,
+                        next.version());
+    }
+    store.remove(make_uncertain_election_key());
+  }
   if (next.version() > get_incarnation().version()) {
     counters_.set_last_id(counters_.last_id() + next.id() % kMaxRandomIdOffset);
     // A survivor that missed a part of the previous recovery has also lost its marks, for losses of any age.
@@ -117,7 +126,7 @@ void SetState::start_command(const pb::SetCommand& command) {
   if (command.has_revival_count() && command.revival_version() > counters_.revival_version())
     store.put(make_survivor_time_key(command.revival_version()), encode_integer(previous_clock));
   if (command.version() >= 3 && command.revival_version() > counters_.revival_version() &&
-      !identity_.has_lost_after()) {
+      (!identity_.has_lost_after() || previous_clock < identity_.lost_after())) {
     identity_.set_lost_after(previous_clock);
     put_record(store, make_key(Table::kIdentity), identity_);
   }
@@ -180,6 +189,9 @@ void SetState::raise_counters(const pb::SetCounters& counters) {
 void SetState::skip_ids(std::uint64_t id_count) {
   counters_.set_last_id(counters_.last_id() + id_count);
   put_record(store, make_key(Table::kCounters), counters_);
+  if (!identity_.has_lost_after()) identity_.set_lost_after(kNoKnownLoss);
+  put_record(store, make_key(Table::kIdentity), identity_);
+  store.put(make_uncertain_election_key(), encode_integer(1));
 }
 
 std::uint64_t SetState::allocate_id() {

@@ -4,6 +4,7 @@
 
 #include "protocol/inode_version.h"
 #include "protocol/stripes.h"
+#include "state/namespace/revival_records.h"
 #include "tools/fsck/block_check.h"
 
 namespace shoal::fsck {
@@ -147,11 +148,15 @@ class SuspectMarker {
   Task<Status> check_striped_file(pb::Attributes attributes) {
     const pb::StripeState& stripes = attributes.stripes();
     const bool is_inode_revived = is_revived(attributes.inode_id());
+    // A power loss leaves unfinished writes, whose blocks may lack data.
+    if (lost_after_ == kNoKnownLoss && !request_.recovery.checks_all_files() && has_unfinished_write(stripes))
+      co_return {};
     const Timestamp changed_at =
         stripes.chunks_changed_at() != 0 ? stripes.chunks_changed_at() : get_inode_version(attributes);
     bool is_suspect = (changed_at > lost_after_ && has_revived_chunk(attributes)) ||
                       (is_inode_revived && has_unfinished_write(stripes));
-    if (!is_suspect && (is_inode_revived || request_.recovery.checks_all_files())) {
+    if (!is_suspect && (is_inode_revived || request_.recovery.checks_all_files() ||
+                        (lost_after_ == kNoKnownLoss && has_revived_chunk(attributes)))) {
       SHOAL_CO_ASSIGN(is_suspect, co_await has_block_without_data(session_.router, attributes,
                                                                   request_.recovery.checks_all_files()));
     }
@@ -171,7 +176,7 @@ class SuspectMarker {
   Session& session_;
   const RepairRequest& request_;
   SlotSet revived_slots_;
-  Timestamp lost_after_ = UINT64_MAX;  // The earliest of all revived sets.
+  Timestamp lost_after_ = kNoKnownLoss;  // The earliest of all revived sets.
   std::uint64_t max_id_ = 0;
   std::uint64_t record_count_ = 0;
   std::uint64_t mark_count_ = 0;
