@@ -66,7 +66,7 @@ It is raised at the confirmation and not by the candidate, so every election tha
 **Drains and revivals** forgot the elections, so the absent member was erased with the last copy (`dropped-entries-of-former-set`, `.revived`).
 The record of a removed set and the membership of a revival now keep them.
 
-**Dropped entries that involved another set.** A confirmation starts no recovery. Both cases below were reproduced with a restored disk.
+**Dropped entries that involved another set.** A confirmation started no recovery; [now it does](verdicts-recovery.md#confirmations). Both cases below were reproduced with a restored disk.
 
 | Dropped | Effect | Remedy |
 |---|---|---|

@@ -55,3 +55,29 @@
 | `fsck-suspects-timed-out-write` | Its added write avoids a mark of an intact file, which the README lists |
 | `repair-of-reachable-cycle` | It no longer checks that the revival closed a cycle. Its check of the result is unchanged |
 | The other rewritten and deleted ones | As strict, or they need a client beside the repair, which the fence excludes |
+
+## Confirmations
+
+Applying an uncertain election fences the set, like a revival. The controller starts a recovery for each election that the set's record lacks,
+and only the fence of a later incarnation ends that wait. `confirmation-splits-rename` gave `EIO` before, and passes.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who starts it | `confirm-disks`; the election's log entry | The entry. The set could otherwise free a file before the command reaches the store |
+| Which files are marked | Those of a revival; only those whose records disagree | The latter. By reasoning, the times would mark intact files that were in use at a power loss. So a dropped overwrite of a large file stays open, as does any dropped write of a file with an unfinished one |
+| A dropped incoming move | Ignore it; adopt it like a revived set | Adopt it, since the recovery waits for an owner of every slot. Not tested |
+
+The cost is that a confirmation without a loss also evicts all clients, and needs the store. Such elections were expected to be rare in the random simulation, but 14 of 150 seeds
+evicted a client. Its workers now reconnect, and the interrupted operation has an unknown outcome. `power-loss-two-return` accepts no loss, so it requires that no file is marked.
+
+`restored-disk-confirmed` stays: create a file on the restored and the absent member after the snapshot, or do not. The running disks are the same.
+
+## A degraded set without a witness
+
+No fix is possible. Two members of a set and a client reach only each other and sets that lack a member too.
+
+1. The third members and the store are down. P6 without its exception requires a write to succeed.
+2. They are cut off instead, and each set was revived from its third member with `--lost`. A write that succeeds is lost.
+
+The reachable disks and messages are the same. Only a product without revivals beside silent members could serve in the first history.
+`WitnessLease::is_valid` stays within P6's exception, with one addition: a complete set without slots is no witness, since it may have been removed before the revival.

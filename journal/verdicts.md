@@ -25,11 +25,11 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
 | A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
 | *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
-| *New:* a confirmation drops half of a rename or a move | Fixed for a recorded outgoing move. Otherwise open | [uncertain-elections.md](uncertain-elections.md) |
+| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Open for a dropped write to a large file | [recovery](verdicts-recovery.md#confirmations) |
 | *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
-| *New:* a degraded set without a witness stops | Open, as a trade-off that narrows P6 | [witness-lease.md](witness-lease.md) |
+| *New:* a degraded set without a witness stops | No fix, without a second reading so far | [recovery](verdicts-recovery.md#a-degraded-set-without-a-witness) |
 | *New:* a move copies a scan's omission | Fixed. For a move that 0.3.0 has handed off, no repair is possible, and an error is open | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
 | *New:* a rebuild copies a scan's omission | Fixed. Open for an outdated value, and during the migration of an earlier format | [moves](verdicts-moves.md) |
 | *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories of one page. Otherwise open | [moves](verdicts-moves.md) |

@@ -114,11 +114,16 @@ Task<Status> OperationExecutor::call_file(Operation& operation) {
   co_return status;
 }
 
+bool is_recovery_eviction(const Status& status) {
+  return !status && status.error().message == make_recovery_eviction().message;
+}
+
 Task<const Operation*> OperationExecutor::execute(Operation operation) {
   operation.client_index = client_index_;
   Operation& record = history_.record_call(std::move(operation), scheduler_.now());
-  const ErrorCode code = (co_await call_client(record)).code();
-  history_.record_return(record, code, scheduler_.now());
+  const Status status = co_await call_client(record);
+  // An earlier attempt may have taken effect, as if the client had crashed.
+  if (!is_recovery_eviction(status)) history_.record_return(record, status.code(), scheduler_.now());
   spdlog::logger& logger = client_.get_router().get_loop().get_logger();
   if (logger.should_log(spdlog::level::info)) logger.info("{}", record.describe());
   co_return &record;

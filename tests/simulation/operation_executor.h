@@ -43,4 +43,6 @@ class OperationExecutor {
   std::size_t write_count_ = 0;  // Through `file_`.
 };
 
+bool is_recovery_eviction(const Status& status);
+
 }  // namespace shoal::simulation

@@ -54,6 +54,7 @@ void run_power_loss_two_return(Simulation& simulation) {
   expect_true(waiting_count == absent_nodes.size(), "only {} groups waited for their third member",
               waiting_count);
   test_bed.run_burst(10);
+  test_bed.wait_for_recovery();  // No loss is accepted, so the recovery must mark no file.
   test_bed.verify_history();
   cluster.start_all_nodes();
   test_bed.verify_convergence();

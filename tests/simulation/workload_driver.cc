@@ -109,14 +109,28 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
   }
 }
 
+Task<> WorkloadDriver::reconnect_worker(Client& client) {
+  EventLoop& loop = client.get_router().get_loop();
+  Worker& worker = *std::ranges::find_if(workers_, [&loop](const Worker& candidate) {
+    return &candidate.machine.get_process().get_loop() == &loop;
+  });
+  simulation_.schedule(0ms, [this, &worker] {
+    worker.machine.crash();
+    start_worker(worker);
+  });
+  co_await sleep_for(loop, kIdleTimeout);
+}
+
 Task<> WorkloadDriver::run_publish_operation(Client& client) {
   const Status status = co_await publish_workload_.run_random_operation(client);
+  if (is_recovery_eviction(status)) co_await reconnect_worker(client);
   if (status.code() == ErrorCode::kIo || !is_allowed(status.code()))
     expect_value(status, "a publish operation");
 }
 
 Task<> WorkloadDriver::run_lock_operation(Client& client) {
   const Status status = co_await lock_workload_.run_random_attempt(client);
+  if (is_recovery_eviction(status)) co_await reconnect_worker(client);
   if (!is_allowed(status.code())) expect_value(status, "a lock operation");
 }
 
@@ -137,6 +151,7 @@ Task<> WorkloadDriver::run_namespace_operation(WorkerRole role, OperationExecuto
 
 Task<> WorkloadDriver::execute_operation(OperationExecutor& executor, Operation operation) {
   const Operation& record = *co_await executor.execute(std::move(operation));
+  if (!record.has_returned()) co_await reconnect_worker(executor.get_client());
   namespace_workload_.observe_result(record);
   const bool is_fault = record.code == ErrorCode::kTimeout || record.code == ErrorCode::kNoSpace ||
                         record.code == ErrorCode::kIo;

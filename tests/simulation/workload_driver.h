@@ -58,6 +58,8 @@ class WorkloadDriver {
   [[nodiscard]] bool has_many_unknown_outcomes() const;
   void start_worker(Worker& worker);
   Task<> run_worker(Worker& worker, OperationExecutor& executor);
+  // Replaces the process of `client`, which a recovery has evicted. Never returns.
+  Task<> reconnect_worker(Client& client);
   Task<> run_publish_operation(Client& client);
   Task<> run_lock_operation(Client& client);
   Task<> run_namespace_operation(WorkerRole role, OperationExecutor& executor);
