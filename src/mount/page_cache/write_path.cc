@@ -1,7 +1,6 @@
 #include "mount/page_cache/write_path.h"
 
 #include "client/data/file_writer.h"
-#include "mount/procfs/thread_status.h"
 #include "protocol/chunk_range.h"
 
 namespace shoal {
@@ -9,8 +8,6 @@ namespace {
 
 // A cached write can hold the lock of the page for which a shrink waits.
 constexpr Duration kGrowingCachedWriteTimeout = 250ms;
-// A READ can wait for an unreachable set. After this timeout it may fail, but it returns no padding.
-constexpr Duration kBlockingFillTimeout = 1s;
 
 // An append and a write at `offset` must both allow the result. If another client has meanwhile extended the
 // file and left the range unwritten, an append takes effect before that change. Returns false then, and the
@@ -65,8 +62,6 @@ Task<> WritePath::finish_write(WriteArrival arrival, pid_t thread_id, bool is_in
   const std::uint64_t end = arrival.offset + written_length;
   if (written_length != 0 || end == last_written_end_) {
     const PageRange written_pages = get_kernel_pages(arrival.offset, arrival.end - arrival.offset);
-    if (!is_in_page_cache && file_.has_filled && !is_visible_in_proc(thread_id))
-      co_await wait_for_blocking_fills(written_pages, end);
     const KernelSize::ExtensionReply reply{
         .thread_id = thread_id,
         .offset = arrival.offset,
@@ -80,18 +75,6 @@ Task<> WritePath::finish_write(WriteArrival arrival, pid_t thread_id, bool is_in
   }
   // An asynchronous call can send its next WRITE after this one has failed.
   if (arrival.sequence == request_count_ && end == arrival.end) continuation_offset_.reset();
-}
-
-Task<> WritePath::wait_for_blocking_fills(PageRange pages, std::uint64_t end) {
-  const auto may_block_proof = [&] {
-    if (file_.get_size() >= end) return intersects(file_.get_locked_pages(), pages);
-    return file_.kernel_size->get_max() >= end && !sizes_.has_shrink_failed();
-  };
-  const MonotonicTime deadline = file_.loop.now() + kBlockingFillTimeout;
-  while (may_block_proof() && file_.loop.now() < deadline) {
-    if (file_.kernel_size->needs_shrink()) updater_.schedule_update();
-    co_await sleep_for(file_.loop, kProofPollInterval);
-  }
 }
 
 Task<> WritePath::prepare_extension_reply(KernelSize::ExtensionReply reply, PageRange locked_pages) {

@@ -44,10 +44,6 @@ class WritePath {
   Task<Result<std::size_t>> write_chunks_in_order(OpenFile& file, std::uint64_t offset, Bytes content,
                                                   MonotonicTime call_start_time);
   Task<Result<std::size_t>> apply_write(OpenFile& file, KernelWrite write);
-  // For a direct write whose caller /proc does not show. After the reply, that caller waits for the READs of
-  // `pages` under the inode's lock. If a truncation overtook them, they would need that lock as their proof.
-  // So this waits until they are answered, or until statx can prove the caller's raise to `end`.
-  Task<> wait_for_blocking_fills(PageRange pages, std::uint64_t end);
   // Removes the pages that the caller's raise would expose, except its `locked_pages`, and records `reply`.
   Task<> prepare_extension_reply(KernelSize::ExtensionReply reply, PageRange locked_pages);
   // For a growing truncation, which holds back the writeback that the page's removal may need. The page then
