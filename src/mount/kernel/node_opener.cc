@@ -9,6 +9,8 @@ namespace {
 
 // A search of /proc is much slower than a lookup that is not blocked.
 constexpr Duration kSearchDelay = 100ms;
+// The sentinels' directory, which only an own thread can look up. Every mount has it.
+constexpr NodeId kPrivateDirectoryId = kSentinelBit;
 
 }  // namespace
 
@@ -26,6 +28,7 @@ struct NodeOpener::Call {
   }
 
   NodeFunction function;
+  bool uses_private_directory = false;
   std::atomic<bool> has_started = false;
 };
 
@@ -41,11 +44,16 @@ Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
                               std::shared_ptr<Lookup> lookup) {
   const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), inode_id = inode_id_,
                                              fuse_device = kernel_.get_device(), detaches_mount, call] {
+    const std::string name = make_private_name(call->uses_private_directory ? kPrivateDirectoryId : inode_id);
     FileDescriptor node;
     if (const FileDescriptor root = open_mount_root(mount_point); !root) {
-      node = open_name(open_new_mount(fuse_device, mount_point.device), make_private_name(inode_id));
+      node = open_name(open_new_mount(fuse_device, mount_point.device), name);
     } else if (!detaches_mount) {
-      node = open_name(root, make_private_name(inode_id));
+      node = open_name(root, name);
+    }
+    if (call->uses_private_directory) {
+      if (!node) node = open_names(mount_point, {name});
+      node = open_name(node, make_private_name(inode_id));
     }
     if (!node && !call->has_started) node = open_private_name(mount_point, inode_id, inode_id);
     if (node && !call->try_call(node) && !call->has_started)
@@ -68,9 +76,16 @@ Task<bool> NodeOpener::call_with_process_descriptor(std::shared_ptr<Call> call) 
 }
 
 Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount, bool* needs_lookup) {
+  return run_call(std::make_shared<Call>(std::move(function)), detaches_mount, needs_lookup);
+}
+
+Task<bool> NodeOpener::call_with_unwatched_node(NodeFunction function) {
+  return run_call(std::make_shared<Call>(std::move(function), /*uses_private_directory=*/true),
+                  /*detaches_mount=*/true, /*needs_lookup=*/nullptr);
+}
+
+Task<bool> NodeOpener::run_call(std::shared_ptr<Call> call, bool detaches_mount, bool* needs_lookup) {
   if (is_closed_) co_return true;
-  const auto call = std::make_shared<Call>();
-  call->function = std::move(function);
   // Each blocked lookup occupies a thread.
   if (blocked_lookup_count_ != 0) {
     const bool is_called = co_await call_with_process_descriptor(call);

@@ -28,11 +28,15 @@ class NodeOpener {
   // `detaches_mount` changes the mount table; see open_names.
   // Sets `*needs_lookup` once only a lookup that has not returned can provide the descriptor.
   Task<bool> call_with_node(NodeFunction function, bool detaches_mount = true, bool* needs_lookup = nullptr);
+  // As call_with_node, for a `function` that opens the file. The descriptor's parent is a private directory
+  // if the root can be reached, so that no inotify watch of a directory reports the open.
+  Task<bool> call_with_unwatched_node(NodeFunction function);
 
  private:
   struct Call;
   struct Lookup;
 
+  Task<bool> run_call(std::shared_ptr<Call> call, bool detaches_mount, bool* needs_lookup);
   Task<> run_lookup(bool detaches_mount, std::shared_ptr<Call> call, std::shared_ptr<Lookup> lookup);
   Task<bool> call_with_process_descriptor(std::shared_ptr<Call> call);
 

@@ -90,7 +90,7 @@ Task<bool> WritebackProbe::call_with_file(std::function<int(const FileDescriptor
     *error_number = file ? function(file) : errno;
     return true;
   };
-  const bool is_called = co_await opener_.call_with_node(probe_node);
+  const bool is_called = co_await opener_.call_with_unwatched_node(probe_node);
   if (!is_called) co_return false;
   co_return error_number->load() == 0;
 }
