@@ -9,8 +9,13 @@ namespace {
 
 // A search of /proc is much slower than a lookup that is not blocked.
 constexpr Duration kSearchDelay = 100ms;
-// The sentinels' directory, which only an own thread can look up. Every mount has it.
-constexpr NodeId kPrivateDirectoryId = kSentinelBit;
+
+FileDescriptor open_private_directory(const MountPoint& mount_point, int fuse_device) {
+  if (FileDescriptor directory = open_held_directory(mount_point)) return directory;
+  const std::string name = make_private_name(kPrivateDirectoryId);
+  if (FileDescriptor directory = open_names(mount_point, {name})) return directory;
+  return open_name(open_new_mount(fuse_device, mount_point.device), name);
+}
 
 }  // namespace
 
@@ -44,16 +49,13 @@ Task<> NodeOpener::run_lookup(bool detaches_mount, std::shared_ptr<Call> call,
                               std::shared_ptr<Lookup> lookup) {
   const std::function<int()> look_up_node = [mount_point = kernel_.get_mount_point(), inode_id = inode_id_,
                                              fuse_device = kernel_.get_device(), detaches_mount, call] {
-    const std::string name = make_private_name(call->uses_private_directory ? kPrivateDirectoryId : inode_id);
     FileDescriptor node;
-    if (const FileDescriptor root = open_mount_root(mount_point); !root) {
-      node = open_name(open_new_mount(fuse_device, mount_point.device), name);
-    } else if (!detaches_mount) {
-      node = open_name(root, name);
-    }
     if (call->uses_private_directory) {
-      if (!node) node = open_names(mount_point, {name});
-      node = open_name(node, make_private_name(inode_id));
+      node = open_name(open_private_directory(mount_point, fuse_device), make_private_name(inode_id));
+    } else if (const FileDescriptor root = open_mount_root(mount_point); !root) {
+      node = open_name(open_new_mount(fuse_device, mount_point.device), make_private_name(inode_id));
+    } else if (!detaches_mount) {
+      node = open_name(root, make_private_name(inode_id));
     }
     if (!node && !call->has_started) node = open_private_name(mount_point, inode_id, inode_id);
     if (node && !call->try_call(node) && !call->has_started)
@@ -79,7 +81,7 @@ Task<bool> NodeOpener::call_with_node(NodeFunction function, bool detaches_mount
   return run_call(std::make_shared<Call>(std::move(function)), detaches_mount, needs_lookup);
 }
 
-Task<bool> NodeOpener::call_with_unwatched_node(NodeFunction function) {
+Task<bool> NodeOpener::call_with_private_node(NodeFunction function) {
   return run_call(std::make_shared<Call>(std::move(function), /*uses_private_directory=*/true),
                   /*detaches_mount=*/true, /*needs_lookup=*/nullptr);
 }

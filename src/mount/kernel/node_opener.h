@@ -28,9 +28,9 @@ class NodeOpener {
   // `detaches_mount` changes the mount table; see open_names.
   // Sets `*needs_lookup` once only a lookup that has not returned can provide the descriptor.
   Task<bool> call_with_node(NodeFunction function, bool detaches_mount = true, bool* needs_lookup = nullptr);
-  // As call_with_node, for a `function` that opens the file. The descriptor's parent is a private directory
-  // if the root can be reached, so that no inotify watch of a directory reports the open.
-  Task<bool> call_with_unwatched_node(NodeFunction function);
+  // As call_with_node, but it prefers the private directory as the descriptor's parent. No inotify watch of a
+  // directory then reports an open, and while the sync barrier is armed, the mount needs no path.
+  Task<bool> call_with_private_node(NodeFunction function);
 
  private:
   struct Call;

@@ -75,6 +75,13 @@ FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
   return {};
 }
 
+FileDescriptor open_held_directory(const MountPoint& mount_point) {
+  FileDescriptor directory(::open(mount_point.held_directory_path.c_str(), O_PATH | O_CLOEXEC));
+  // The thread that held it may have ended.
+  if (get_file_id(directory.get(), "") != FileId(mount_point.device, kPrivateDirectoryId)) return {};
+  return directory;
+}
+
 // The kernel finds the superblock by its connection or block device. Without further options it creates none.
 FileDescriptor open_new_mount(int fuse_device, dev_t file_system_device) {
   const bool has_block_device = major(file_system_device) != 0;

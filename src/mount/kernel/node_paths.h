@@ -13,6 +13,9 @@
 
 namespace shoal {
 
+// The sentinels' directory, which only an own thread can look up. Every mount has it.
+constexpr NodeId kPrivateDirectoryId = kSentinelBit;
+
 // Returns a name that is too long for any entry. An own thread's lookup of it, in any directory, finds the
 // node.
 std::string make_private_name(NodeId node_id);
@@ -30,6 +33,9 @@ FileDescriptor open_names(const MountPoint& mount_point, const std::vector<std::
 FileDescriptor open_private_name(const MountPoint& mount_point, NodeId node_id,
                                  std::optional<InodeId> inode_id = std::nullopt,
                                  const std::function<bool(const FileDescriptor&)>& is_usable = nullptr);
+// Reopens the private directory that an armed sync barrier holds (mount/syncfs/sync_barrier.h). It needs no
+// path to the mount, no privilege and no lock of the root.
+FileDescriptor open_held_directory(const MountPoint& mount_point);
 // Opens the root of a new, detached mount of the file system that `fuse_device` serves. It needs no path to
 // an existing mount, but fails unless the process may mount.
 FileDescriptor open_new_mount(int fuse_device, dev_t file_system_device);

@@ -8,6 +8,8 @@ namespace {
 // The probe can wait for the lock of the root or of the inode, whose holder can wait for a READ of this file.
 constexpr Duration kProbeTimeout = 5s;
 constexpr Duration kProbeCheckPeriod = 50ms;
+// A probe fails if the sync barrier replaces its directory meanwhile, or if the mount is out of descriptors.
+constexpr int kMaxProbeFailureCount = 20;
 // A mapping keeps its page for any time. These limit the delay of other clients' changes to 2% of the time.
 constexpr Duration kEvictionTimeout = 200ms;
 constexpr Duration kEvictionRetryDelay = 10s;
@@ -30,6 +32,8 @@ Task<> PageRemover::wait_for_sent_writeback(PageRanges pages) {
 
 Task<> PageRemover::wait_for_writeback(PageRanges pages) {
   std::optional<bool> is_confirmed;
+  std::optional<std::uint64_t> probed_writeback_count;
+  int failure_count = 0;
   const auto run_probe = [&]() -> Task<> {
     const KernelSize::Sequence start_sequence = file_.kernel_size->get_sequence();
     const WritebackProbe::TruncationCheck has_truncation_ended = [this, start_sequence] {
@@ -39,11 +43,14 @@ Task<> PageRemover::wait_for_writeback(PageRanges pages) {
     };
     const std::optional<bool> result =
         co_await probe_.confirm_no_writeback(pages & file_.writable_pages, has_truncation_ended);
+    if (result == false && ++failure_count < kMaxProbeFailureCount && file_.kernel.is_connected()) {
+      probed_writeback_count.reset();
+      co_return;
+    }
     if (result) is_confirmed = result;
     file_.changed.notify_all();
   };
   TaskScope probes;
-  std::optional<std::uint64_t> probed_writeback_count;
   MonotonicTime deadline = file_.loop.now() + kProbeTimeout;
   // The kernel releases a handle only after its writeback.
   while (!is_confirmed && file_.allows_writable_mapping() && intersects(pages, file_.writable_pages)) {
@@ -64,11 +71,11 @@ Task<> PageRemover::wait_for_writeback(PageRanges pages) {
   }
   if (is_confirmed.value_or(false)) co_return;
   co_await wait_for_sent_writeback(pages);
-  // A truncation releases the writeback after its reply, before it sleeps.
-  if (!file_.kernel_size->find_assigning_thread() || !is_confirmed) co_return;
-  while (is_runnable(file_.kernel_size->find_assigning_thread().value_or(0)))
-    co_await sleep_for(file_.loop, kProofPollInterval);
-  co_await wait_for_sent_writeback(pages);
+  // After a disconnection, the caller reports the loss.
+  if (!is_confirmed || !file_.allows_writable_mapping() || !file_.kernel.is_connected()) co_return;
+  file_.loop.get_logger().warn("cannot check inode {} for writeback; its unsynced stores count as lost",
+                               file_.inode_id);
+  file_.lease->record_failed_writeback();
 }
 
 Task<> PageRemover::evict_padded_page(PageRanges pages) {

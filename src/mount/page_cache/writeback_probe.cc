@@ -56,7 +56,7 @@ void WritebackProbe::record_writeback(PageRange pages) {
 Task<bool> WritebackProbe::wait_for_released_copies(TruncationCheck has_truncation_ended) {
   std::optional<bool> has_acquired_lock;
   const auto acquire_lock = [&]() -> Task<> {
-    has_acquired_lock = co_await opener_.call_with_node(acquire_and_release_lock);
+    has_acquired_lock = co_await opener_.call_with_private_node(acquire_and_release_lock);
   };
   TaskScope acquisition;
   acquisition.spawn(acquire_lock());
@@ -90,7 +90,7 @@ Task<bool> WritebackProbe::call_with_file(std::function<int(const FileDescriptor
     *error_number = file ? function(file) : errno;
     return true;
   };
-  const bool is_called = co_await opener_.call_with_unwatched_node(probe_node);
+  const bool is_called = co_await opener_.call_with_private_node(probe_node);
   if (!is_called) co_return false;
   co_return error_number->load() == 0;
 }

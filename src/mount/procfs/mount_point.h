@@ -18,6 +18,8 @@ namespace shoal {
 struct MountPoint {
   std::filesystem::path initial_path;
   dev_t device = 0;
+  // In /proc, for the descriptor that the sync barrier has held last. See open_held_directory.
+  std::filesystem::path held_directory_path = {};
 };
 
 struct MountRecord {

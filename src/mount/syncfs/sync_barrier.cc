@@ -93,9 +93,9 @@ void SyncBarrier::finish_attempt(int error_number) {
 Task<> SyncBarrier::run_holder(std::shared_ptr<SentinelHolder> holder, NodeId node_id, int failure_count) {
   const std::function<int()> hold_sentinel = [device = kernel_.get_device(),
                                               mount_point = kernel_.get_mount_point(), holder, node_id,
-                                              skips_fsync = skips_fsync_, predecessor = last_armed_holder_] {
+                                              skips_fsync = skips_fsync_] {
     if (const int error_number = close_device_in_thread(device)) return error_number;
-    return holder->hold_sentinel(mount_point, node_id, skips_fsync, predecessor.get());
+    return holder->hold_sentinel(mount_point, node_id, skips_fsync);
   };
   const int error_number = co_await kernel_.call(hold_sentinel);
   holders_.erase(node_id);
@@ -140,6 +140,7 @@ Task<> SyncBarrier::run_sentinel(int failure_count) {
     unsaved_node_ids_.insert(node_id);
   }
   last_armed_holder_ = holder;
+  kernel_.set_held_directory_path(holder->get_directory_path());
   finish_attempt(0);
   while (armed_node_id_ == node_id && !needs_close(*holder)) co_await changed_.wait_for(kHandleCheckInterval);
   if (armed_node_id_ == node_id) armed_node_id_ = 0;
@@ -214,11 +215,10 @@ bool SyncBarrier::is_syncing_thread(pid_t thread_id) const {
 Task<int> SyncBarrier::call_during_writeback(std::function<int(const FileDescriptor&)> function) {
   const auto call = std::make_shared<Call>();
   const std::function<int()> run = [device = kernel_.get_device(), mount_point = kernel_.get_mount_point(),
-                                    holder = last_armed_holder_, function, call] {
+                                    function, call] {
     call->thread_id = ::gettid();
-    const FileDescriptor directory = close_device_in_thread(device) == 0
-                                         ? SentinelHolder::open_directory(mount_point, holder.get())
-                                         : FileDescriptor();
+    const FileDescriptor directory =
+        close_device_in_thread(device) == 0 ? SentinelHolder::open_directory(mount_point) : FileDescriptor();
     call->result = function(directory);
     call->has_result = true;
     return 0;

@@ -34,12 +34,12 @@ class StalledCall:
         with self.stall_process():
             time.sleep(1.5 * PERIOD_SECONDS)
 
-    def start_call(self, kernel_function):
-        """Returns when the call waits for a reply in `kernel_function`."""
+    def start_call(self, kernel_function, waits_for_reply=True):
+        """Returns when the call waits in `kernel_function`: for a reply if `waits_for_reply`, or for any event."""
 
         def is_waiting():
             stack = read_file(f"/proc/{self.process_id}/stack")
-            return kernel_function in stack and b"request_wait_answer" in stack
+            return kernel_function in stack and (not waits_for_reply or b"request_wait_answer" in stack)
 
         os.write(self.start_writer, b"\n")
         require_timing(wait_until(is_waiting, 20, 0.002), f"the call did not wait in {kernel_function}")

@@ -61,19 +61,13 @@ SentinelHolder::SentinelHolder(NodeId page_node_id) : page_node_id_(page_node_id
   pipe_write_end_ = FileDescriptor(pipe_ends[1]);
 }
 
-FileDescriptor SentinelHolder::open_directory(const MountPoint& mount_point, const SentinelHolder* holder) {
-  if (holder != nullptr && holder->is_dirty()) {
-    FileDescriptor directory(::open(holder->directory_path_.c_str(), O_PATH | O_CLOEXEC));
-    // The thread of `holder` may have ended.
-    if (get_file_id(directory.get(), "") == FileId(mount_point.device, kSentinelDirectoryId) &&
-        is_writable(directory))
-      return directory;
-  }
+FileDescriptor SentinelHolder::open_directory(const MountPoint& mount_point) {
+  if (FileDescriptor directory = open_held_directory(mount_point); directory && is_writable(directory))
+    return directory;
   return open_private_name(mount_point, kSentinelDirectoryId, /*inode_id=*/std::nullopt, is_writable);
 }
 
-int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync,
-                                  const SentinelHolder* predecessor) {
+int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync) {
   // The signal handlers use descriptors that this thread does not have.
   sigset_t signals;
   ::sigfillset(&signals);
@@ -82,7 +76,7 @@ int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id,
       ::open(fmt::format("/proc/self/fd/{}", pipe_read_end_.get()).c_str(), O_RDONLY | O_CLOEXEC));
   const FileDescriptor mount_table = open_mount_table();
   if (!close_requests || !mount_table) return errno;
-  const FileDescriptor directory = open_directory(mount_point, predecessor);
+  const FileDescriptor directory = open_directory(mount_point);
   if (!directory) return errno;
   has_mount_table_changed_ = !open_mount_root(mount_point);
   blocks_unmount_ = is_in_mount_table(directory) && !try_detach_directory(directory);

@@ -21,17 +21,16 @@ class SentinelHolder {
   // Unless `page_node_id` is 0, hold_sentinel first starts the writeback of a page of that sentinel.
   explicit SentinelHolder(NodeId page_node_id);
 
-  // Blocks, and sets errno on failure. Prefers the descriptor of `holder`, which may be null, because
-  // that needs no path to the mount's root.
-  static FileDescriptor open_directory(const MountPoint& mount_point, const SentinelHolder* holder);
+  // Blocks, and sets errno on failure. Prefers open_held_directory.
+  static FileDescriptor open_directory(const MountPoint& mount_point);
 
   // Makes the sentinel dirty, and blocks until request_close. Returns an error number or 0.
   // It sends the directory a request after each change of is_dirty or has_mount_table_changed.
-  int hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync,
-                    const SentinelHolder* predecessor);
+  int hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync);
   void request_close() const;
 
   [[nodiscard]] bool is_dirty() const { return is_dirty_; }
+  [[nodiscard]] const std::filesystem::path& get_directory_path() const { return directory_path_; }
   // True if the descriptor makes umount fail with EBUSY, because no detached copy of the mount is permitted.
   [[nodiscard]] bool blocks_unmount() const { return blocks_unmount_; }
   // If true, the descriptor may be the last reference to an unmounted file system.
