@@ -3,16 +3,15 @@
 A pipe keeps the same reference as a sendfile call that is preempted between its lookup of the page and of the size.
 """
 # Properties: seconds=12 timeout=170 linux=6.16
-import ctypes
 import mmap
 import os
 import time
 
 from harness import LocalCluster, require_timing, run_test, write_file
+from harness.page_cache import count_pages
 
 EVICTION_TIMEOUT_SECONDS = 0.2
 SHORT_WATCH_MARGIN_SECONDS = 0.2
-SYS_CACHESTAT = 451
 
 
 class FollowedFile:
@@ -34,11 +33,6 @@ class FollowedFile:
 
     def fill_pages(self):
         assert os.read(self.splice_content(), self.size) == b"x" * self.size
-
-    def count_cached_pages(self):
-        byte_range, counts = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
-        assert ctypes.CDLL(None).syscall(SYS_CACHESTAT, self.reader, byte_range, counts, 0) == 0
-        return counts[0]
 
     def measure_append_seconds(self, length=1):
         start_time = time.monotonic()
@@ -69,7 +63,7 @@ def reopen_with_cached_page(file):
     os.close(file.reader)
     time.sleep(0.5)  # RELEASE is asynchronous.
     file.open_reader()
-    require_timing(file.count_cached_pages() != 0, "the kernel has not kept the page")
+    require_timing(count_pages(file.reader).cached != 0, "the kernel has not kept the page")
 
 
 def list_violations():

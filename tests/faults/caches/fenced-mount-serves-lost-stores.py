@@ -7,8 +7,9 @@ import os
 import signal
 import subprocess
 
-# Properties: seconds=20 timeout=170
-from harness import IS_CONTROL, LocalCluster, run_test
+# Properties: seconds=20 timeout=170 linux=6.16
+from harness import IS_CONTROL, LocalCluster, require_timing, run_test
+from harness.page_cache import count_pages
 
 
 def list_violations():
@@ -24,6 +25,9 @@ def list_violations():
     if IS_CONTROL:
         mapping.flush()
     os.kill(mount_pid, signal.SIGSTOP)
+    os.waitpid(mount_pid, os.WUNTRACED)
+    pages = count_pages(descriptor)
+    require_timing(IS_CONTROL or pages.dirty + pages.writeback != 0, "the stores were saved before the mount stopped")
     os.pwrite(output, b"new", 0)
     resumer.stdin.close()
     copy = os.memfd_create("copy")

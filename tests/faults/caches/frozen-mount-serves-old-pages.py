@@ -2,13 +2,15 @@
 
 With --control, only the mount is stopped.
 """
-# Properties: seconds=15 timeout=170
+# Properties: seconds=15 timeout=170 linux=6.5
 import mmap
 import os
 import signal
 import subprocess
+import time
 
-from harness import IS_CONTROL, LocalCluster, list_children, run_test, write_file
+from harness import IS_CONTROL, LocalCluster, list_children, require_timing, run_test, write_file
+from harness.page_cache import count_pages
 
 
 def check_load():
@@ -18,10 +20,13 @@ def check_load():
     process_ids = [*([] if IS_CONTROL else list_children(mapper.process_id)), mapper.process_id]
     command = f"read line; sleep 3; kill -CONT {' '.join(map(str, process_ids))}"
     resumer = subprocess.Popen(["sh", "-c", command], stdin=subprocess.PIPE)
-    mapping = mmap.mmap(os.open(mapper.path + "/file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+    descriptor = os.open(mapper.path + "/file", os.O_RDONLY)
+    mapping = mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
     assert mapping[:] == b"old"
     for process_id in process_ids:
         os.kill(process_id, signal.SIGSTOP)
+    time.sleep(0.5)  # A thread stops only after its invalidation has returned.
+    require_timing(IS_CONTROL or count_pages(descriptor).cached != 0, "the watch expired before the watchdog stopped")
     os.pwrite(os.open(writer.path + "/file", os.O_WRONLY), b"new", 0)
     resumer.stdin.close()
     content = mapping[:]
