@@ -106,7 +106,7 @@ Beside a loop of `sendfile`, the slowest append took 305 ms in 4 s before, and 4
 For 50 publishes, 50 reads and 50 rewrites of small files, `strace` of the mount counts the same `writev`, `statx` and `pread64` calls as for 69df01d7.
 
 - A `stat` by another thread, between a write and the proof of its raise, reads `/proc` and may raise the size.
-- Another client's change of a file whose padded page is cached costs an internal `open`, which `inotify` reports, and up to 200 ms in every 10 s if the page is mapped.
+- Another client's change of a file whose padded page is cached costs an internal `open`, which an `inotify` watch of that file reports, and up to 200 ms in every 10 s if the page is mapped.
 
 ## Changed tests
 

@@ -5,7 +5,7 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | Row | Test | Verdict | Evidence |
 |---|---|---|---|
 | A truncation stalls, and stores are lost before Linux 6.16 | `stalled-truncation-loses-stores`, `.unreachable` | Fixed | The recall has no timeout, and a privileged mount always has a path. Both passed once on an emulated 6.12, where they [failed before](bug-held-writeback-loses-stores.md) |
-| The same for `fsync` or `close`, if the mount cannot reach the file | None | Open | No request shows `fuse_set_nowrite`. Failing every recall there would lose more stores |
+| The same for `fsync`, `close` or an invisible caller, on an unprivileged mount without a path | `stalled-fsync-loses-stores` | Fixed | Such a kernel sends no SYNCFS, so a page is writable only while the sync barrier holds a private directory. The probe now looks the file up there. The test lost the store on an emulated 6.12 before. A probe that fails 20 times reports lost stores, which no test covers. Only `fsync` was tested |
 | A shrinking thread is preempted for over 50 ms | `local-truncation-gives-zero-pages`, `.hidden-caller`, `stalled-truncation-gives-zeros` | Fixed | A short READ needs a proved size. The last test got 19,900 zeros before |
 | A truncation overtakes the write or `fallocate` of an invisible caller, or on a mount without a path | `sendfile-returns-zero-pages.hidden-caller` | Fixed, or `EBUSY` | The timeout of 100 ms is deleted. The test does not force the stall, and usually passed before; `KernelSizeTest` forces it in the model |
 | The same for a visible writer that sleeps on a page, or a cached write | None | Open | Its uninterruptible sleep is taken to mean that it has raised the size or will remove the page. Without that rule, a writer that waits for the last page would give `SIGBUS` |
@@ -14,12 +14,15 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | Invisible callers leave a shrunk file unreadable | `unreachable-file-fails-cached-reads`, `hidden-link-leaves-file-unreadable` | Fixed | Their GETATTR no longer changes the size |
 | Zeros at an end that another client extends | `append-overtakes-reader-of-last-page` | Fixed if the page can be evicted | The test checks the wait for a reference, and fails without the fix. A reader that stays preempted for over 200 ms [still gets zeros](kernel-size.md#reproducing-the-zeros), which is open |
 | Zeros at an end that the same mount extends | None | Open | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
-| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | Open | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs |
+| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | Open | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs. An internal cached write would not be exact either: with direct handles, `fuse_file_mmap` and `fuse_direct_io` invalidate the page that it would update. So the eviction's timeout still counts as success |
 | The position after an append that another overtakes | `append-position-omits-remote-append` | No fix is possible | `fuse_direct_io` adds the reply's count to the offset that it read before any request. The only other reply is an error, which would fail every shared log |
-| `SEEK_END` stalls until the watch has expired | `stalled-lseek-uses-unknown-size` | No fix is possible | It reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised. That verdict covers a preemption. The test's wait for a page is gone where the kernel discards the reply, and open for a file with several names or a writable handle |
+| `SEEK_END` waits for a page until the watch has expired | `stalled-lseek-uses-unknown-size` | Fixed | The kernel discards the reply for every changed file that has had pages, so the caller removes none |
+| It is preempted for that long | None | No fix is possible | `fuse_file_llseek` reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised |
+| `sendfile` ends at the old size after a third client has seen the new one | None | Open | `filemap_splice_read` returns 0 without a request. Only a raise on every watcher before the commit would prevent that, at one more round trip for each append. Not attempted |
+| `inotify` on the root reports an internal `open` | `eviction-reports-internal-open` | Fixed | The event goes to the dentry's parent, which is now the sentinels' private directory. A watch of the file itself still reports it, and so does its directory's if the root is locked and a descriptor in `/proc` serves instead |
 | A SETATTR stalls likewise | None | No fix is possible | `fuse_do_setattr` calls `i_size_write` whatever the attribute version |
 | A mount is frozen with its watchdog | `frozen-mount-serves-old-pages` | No fix is possible | A load from a mapped page runs no code of the mount. A server cannot tell a frozen mount from a dead host, and must not wait for that |
-| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. The watchdog could copy and acknowledge that WRITE for the mount. That is not built |
+| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. The watchdog could copy and acknowledge that WRITE for the mount. That is not built: every later request and recall of the file would have to wait for the copy, and `syncfs` with the barrier would succeed after a kill that lost it. Failing the WRITE would lose the stores of a pause that no other client notices |
 | The watchdog is late with many files or pages | None | Open | Not attempted |
 | `AT_STATX_DONT_SYNC` gives old times | None | No bug | The flag asks for the cached values |
 | It gives 2 PiB | `unsynced-statx-gives-unknown-size` | No fix is possible | It reports `i_size` without a request. `filemap_splice_read` reports the end of the file from the same field, which must therefore exceed every size that the file may have by now |
@@ -55,7 +58,18 @@ Two mounts ran these workloads for 4 s each on Linux 7.3, once with 69df01d7 and
 | One mount writes and maps a file, and the other truncates it | No error | **Open regression.** Within about 30 writes, calls stalled for 3 s and a load below the smaller size failed. Before, the longest stall was 0.2 s |
 
 In that last case the writer holds the inode's lock and waits for the page, whose READ waits for that lock as its proof. The faulting thread locks the page again
-after each failed READ, so all three fail. The deleted timeout of 100 ms broke that cycle. For appends, a `statx` before each raise might keep the proof independent of the lock.
+after each failed READ, so all three fail. The deleted timeout of 100 ms broke that cycle. It is a clear error, and stays.
+
+The commit "Try to answer a hidden writer's READs before its WRITE" has a test, and delays the reply until those READs are answered or `statx` could prove the raise. It gained nothing:
+five loads failed within 8 to 31 writes in four runs, against 6 to 80 without it. It assumed that Linux 7.3 raises the size before it waits for the page. A trace showed the old size
+while the writer slept in `fuse_dio_update_attr`, so `statx` has nothing to prove. Answering that READ would give zeros on a kernel that does not remove the page first, such as 6.1.
 
 On an emulated 6.1 with `page_cache`, cached writes and a mapping beside another mount's truncations stalled for 15 and 16 s, and both runs had a failed load.
 69df01d7 stalled for 17, 32 and 45 s, and one run had a failed load. That is open, and not new.
+
+## Check by a third model
+
+| Changed test | Result |
+|---|---|
+| `append-overtakes-reader-of-last-page` | Stricter: the same assertion follows four histories instead of one. It retries if a short watch may have expired, and exhausted retries fail. It still accepts an append that returns after the 200 ms timeout |
+| `stalled-lseek-uses-unknown-size`, with a second name | As strict: its assertion and marker were unchanged. But no test then covered the fix for a single name. One rule now covers both |

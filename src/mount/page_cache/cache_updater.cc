@@ -232,10 +232,11 @@ Task<Result<Attributes>> CacheUpdater::prepare_reply(pid_t thread_id, Attributes
   if (!file_.kernel_size->needs_raise()) raised.reset();
   // A new modification time would make the kernel remove every page, although the page lease keeps them
   // current, and although a reader may have the padded one by then. The kernel needs the link count of a file
-  // with several names.
+  // with several names, but not in lseek, which must not wait for a page before it reads the size.
+  const bool needs_attributes =
+      use != SizeReplyUse::kFileAccess && (file_.handles.writable != 0 || attributes.link_count > 1);
   const bool keeps_pages = (attributes.has_writable_pages && file_.allows_writable_mapping()) ||
-                           (file_.handles.writable == 0 && file_.may_have_changed &&
-                            attributes.link_count <= 1 && file_.has_filled);
+                           (!needs_attributes && file_.may_have_changed && file_.has_filled);
   const bool may_apply_reply = is_shrinking_thread
                                    ? sizes_.try_start_shrink(thread_id)
                                    : file_.kernel_size->is_exact() && !file_.kernel_file.has_size_expired() &&
