@@ -41,7 +41,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A direct read into a mapping | Fixed for a synchronous, traceable reader that sleeps in its I/O, with four open cases. No fix for others | [calls](verdicts-calls.md) |
 | `sync` and `syncfs` | Fixed with SYNCFS. With the barrier, no fix for `sync`. A kill during `syncfs` is a clear error before Linux 6.15, apart from one race. Otherwise open | [syncfs](verdicts-syncfs.md) |
 | `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry, which awaits a second reading | [calls](verdicts-calls.md) |
-| A stall loses stores before Linux 6.16 | Fixed. Open if the mount cannot reach the file or see the caller | [size](verdicts-size.md) |
+| A stall loses stores before Linux 6.16 | Fixed | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
 | A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
 | Zeros at a growing end | Fixed if the page can be evicted. Otherwise open | [size](verdicts-size.md) |
@@ -51,7 +51,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. No fix for a directory's lock, by an argument without a second reading. Open for leases | [names](verdicts-names.md) |
 | Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host or a locked parent. Otherwise open | [names](verdicts-names.md) |
 | `/proc` shows a file as deleted | No fix for a new file. Fixed after a failed `rename`, but open for a destination that only `O_PATH` holds | [names](verdicts-names.md) |
-| The position or size after an append or stall | Fixed for a privileged mount without a path. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
+| The position or size after an append or stall | Fixed for a privileged mount without a path, and for an `lseek` that waits for a page. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
 | Old times of a wide directory | Fixed | [names](verdicts-names.md) |
 | An append lands inside a long one | Fixed. Open for some vectored calls | [calls](verdicts-calls.md) |
 | `ENOSPC` ends a partly written call | No bug. Fixed for a stalled write across the end | [space](verdicts-space.md) |
@@ -60,7 +60,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
 | Read-ahead keeps a closed file's lock | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
-| *New:* `inotify` reports an internal `open` | Open | [kernel-size.md](kernel-size.md#cost) |
+| *New:* `inotify` reports an internal `open` | Fixed for a watch of the root. Open for one of the file, or with a locked root | [size](verdicts-size.md) |
 | *New:* permissions of an untraceable caller | No bug for `access` and a sticky directory. A clear error for `fchmod`. Fixed in part for `chown`. Otherwise open | [names](verdicts-names.md) |
 
 ## Second readings
