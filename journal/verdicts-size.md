@@ -64,6 +64,9 @@ The commit "Try to answer a hidden writer's READs before its WRITE" has a test, 
 five loads failed within 8 to 31 writes in four runs, against 6 to 80 without it. It assumed that Linux 7.3 raises the size before it waits for the page. A trace showed the old size
 while the writer slept in `fuse_dio_update_attr`, so `statx` has nothing to prove. Answering that READ would give zeros on a kernel that does not remove the page first, such as 6.1.
 
+Without the readers, 16 to 17% of those `echo` calls gave `EBUSY`, and 13 to 16% with 69df01d7, in three concurrent pairs of runs. A WRITE does not show `RWF_APPEND`,
+so the mount cannot tell such a write from an append. The difference beside readers is unexplained.
+
 On an emulated 6.1 with `page_cache`, cached writes and a mapping beside another mount's truncations stalled for 15 and 16 s, and both runs had a failed load.
 69df01d7 stalled for 17, 32 and 45 s, and one run had a failed load. That is open, and not new.
 
