@@ -9,7 +9,8 @@
 
 **Unmeasured slots.** Refusing every unfinished measurement would refuse nearly every drain of a large set. The unmeasured bytes
 instead count as one slot, which is the worst case. At first, a set whose unmeasured data exceeded the free space of each other set needed `--allow-unmeasured`,
-because each request measured from the start. The measurement now continues between requests, and the command repeats its request while that makes progress (`drain-with-slow-measurement`).
+because each request measured from the start. The measurement now continues between requests, and the command repeats its request while that makes progress.
+No test needs that yet: a scenario with three delayed pages also passed without it, and was removed.
 
 **A move that 0.3.0 has handed off.** Its `ImportProgress` has no count or checksum, and the destination has served the slots since. Once its log is trimmed, a file that the copy
 omitted and one that a client then removed leave the same records, so no repair is possible. An error is: the source could keep its copy until an administrator consents. That is open.

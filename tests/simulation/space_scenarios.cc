@@ -401,41 +401,7 @@ void run_stalled_write_on_full_volume(Simulation& simulation) {
               stored.view());
 }
 
-// The drained set's bytes fit on no single other set, and their measurement needs several slow pages.
-void run_drain_with_slow_measurement(Simulation& simulation) {
-  constexpr SetId kSetCount = 6;
-  SmallVolume volume(simulation, kSetCount);
-  Client& client = volume.test_bed.get_client();
-  std::map<SetId, int> directory_counts;
-  for (std::size_t directory_index = 0; directory_index < 1000; ++directory_index) {
-    const InodeId directory_id =
-        expect_value(simulation.run_task(
-                         client.create(volume.get_location(directory_index), {.mode = S_IFDIR | 0755})),
-                     "mkdir")
-            .inode_id;
-    const SetId set_id = volume.test_bed.find_owner(get_slot(directory_id));
-    if (++directory_counts[set_id] > 80) continue;
-    const int file_count = set_id == 1 ? 128 : 1;
-    const Bytes content(std::string(128 * kKiB / file_count, 'x'));
-    for (int index = 0; index < file_count; ++index) {
-      expect_value(
-          simulation.run_task(client.create({directory_id, std::to_string(index)}, {.content = content})),
-          "create");
-    }
-  }
-  simulation.run_for(5s);
-  const SetTraffic traffic(simulation, [](const SetPacket& packet) {
-    return packet.is_reply(pb::SetRequest::kScanUsage) ? 1600ms : 0ms;
-  });
-  while (true) {
-    const auto result = simulation.run_task(volume.test_bed.get_cluster().drain_set(1));
-    if (result) break;
-    expect_code(result, ErrorCode::kBusy, "drain_set");
-  }
-}
-
 const DirectedScenarios kScenarios{{"stalled-write-on-full-volume", run_stalled_write_on_full_volume},
-                                   {"drain-with-slow-measurement", run_drain_with_slow_measurement},
                                    {"partial-removals", run_partial_removals},
                                    {"defragmentation-of-full-volume", run_defragmentation_of_full_volume},
                                    {"interleaved-removals", run_interleaved_removals},
