@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/common/units.h"
+#include "protocol/lease_key.h"
 
 namespace shoal {
 
@@ -14,7 +15,20 @@ constexpr Duration kShortWatchTerm = 250ms;  // Of an unlogged watch, for pages.
 constexpr Duration kMinSizeLifetime = 700ms;
 // How long an unlogged watch of a failed leader can be relied on. It includes the watchdog's check period.
 constexpr Duration kInheritedShortWatchTerm = kMinSizeLifetime + 100ms;
+// Of a client's read lease from the key's owner, and of one from a proxy on a key with a name.
+constexpr Duration kReadLeaseTerm = 580ms;
+// Of any other lease that a proxy grants.
+constexpr Duration kProxyClientTerm = 1250ms;
 
+// Keys with a name are entries, and the times and listings of directories.
+inline Duration get_proxied_lease_term(const LeaseKey& key) {
+  return key.name.empty() ? kProxyClientTerm : kReadLeaseTerm;
+}
+
+// An eviction waits for kLongWatchTerm, and a proxy's own lease must outlast kProxyClientTerm.
+static_assert(kReadLeaseTerm <= kProxyClientTerm && kProxyClientTerm <= kLongWatchTerm);
+// A proxy's lease can replace a watch.
+static_assert(kMinSizeLifetime <= kProxyClientTerm);
 static_assert(kShortWatchTerm <= kMinSizeLifetime && kInheritedShortWatchTerm <= kLongWatchTerm);
 
 // Tuning. Other values cost requests, delays or reported errors.
@@ -25,6 +39,8 @@ constexpr Duration kWriteLeaseTimeout = 12s;
 
 // A renewal can take as long as a failover before pages expire.
 static_assert(kLeaseRenewalPeriod + 700ms <= kLongWatchTerm - (kMinSizeLifetime - kShortWatchTerm));
+// A dead client delays the change of a name by at most 0.7 s.
+static_assert(kReadLeaseTerm * (100 + 2 * kMaxClockRateErrorPercent) / 100 <= 700ms);
 // A holder stops buffering long before its lease is revoked.
 static_assert(kWriteLeaseTimeout >= 2 * kLongWatchTerm);
 

@@ -6,7 +6,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/inode_version.h"
 #include "protocol/lease_names.h"
-#include "protocol/proxy_lease_rules.h"
+#include "protocol/lease_terms.h"
 
 namespace shoal {
 namespace {
@@ -19,8 +19,7 @@ std::shared_ptr<ReadLease> make_lease(const LeasedRead& read, const std::string&
   lease->read = read;
   lease->key = {read.inode_id, key_name};
   lease->term = reply.response.lease().term_ms() * 1ms;
-  if (reply.response.lease().grantor().is_proxy())
-    lease->term = get_proxied_lease_term(lease->key, lease->term);
+  if (reply.response.lease().grantor().is_proxy()) lease->term = get_proxied_lease_term(lease->key);
   lease->reply.send_time = reply.send_time;
   lease->reply.response.set_clock(reply.response.clock());
   pb::Outcome& covered_outcome = *lease->reply.response.mutable_outcome() = outcome;

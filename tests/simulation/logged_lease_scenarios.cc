@@ -1,4 +1,4 @@
-// Logged watches and write leases: their cost, their inheritance, and their recall and revocation.
+// Leases whose holders the log names: their cost, their inheritance, and their recall and revocation.
 #include "client/cache/file_cache.h"
 #include "client/cache/file_watches.h"
 #include "simulation/failure.h"
@@ -238,6 +238,30 @@ void run_release_after_next_watch(Simulation& simulation) {
   file.expect_size(1);
 }
 
+// The second reader's lease needs its own log entry, although the file is marked already.
+void run_second_reader_across_takeover(Simulation& simulation) {
+  LeaseTestBed test_bed(simulation);
+  BufferedFile& file = test_bed.create_held_file();
+  const auto acquire_lease = [&](const std::string& name) {
+    const ClientConnection reader = test_bed.connect_client(name);
+    for (int count = 0;
+         test_bed.run_call(reader.client.get_attributes(test_bed.inode_id)).lease.lease.expired(); ++count) {
+      expect_true(count < 100, "repeated reads got no lease");
+      simulation.run_for(20ms);
+    }
+    return reader;
+  };
+  const ClientConnection first_reader = acquire_lease("first");
+  const ClientConnection second_reader = acquire_lease("second");
+  simulation.get_network().isolate("second");
+  move_file_authority(test_bed, test_bed.inode_id);
+  test_bed.run_call(first_reader.client.lookup(test_bed.location));
+  test_bed.run_call(file.write_content("1"));
+  simulation.get_network().heal();
+  expect_true(test_bed.run_call(second_reader.client.get_attributes(test_bed.inode_id)).size == 1,
+              "a reader saw an outdated size");
+}
+
 void run_write_lease_recall(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
   Client& client = test_bed.get_client();
@@ -300,6 +324,7 @@ const DirectedScenarios kScenarios{{"requests-of-publish", run_requests_of_publi
                                    {"write-long-after-takeover", run_write_long_after_takeover},
                                    {"renewal-at-former-owner", run_renewal_at_former_owner},
                                    {"release-after-next-watch", run_release_after_next_watch},
+                                   {"second-reader-across-takeover", run_second_reader_across_takeover},
                                    {"write-lease-recall", run_write_lease_recall},
                                    {"write-lease-revocation", run_write_lease_revocation}};
 

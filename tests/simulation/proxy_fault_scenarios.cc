@@ -132,6 +132,11 @@ void run_deposed_proxy(Simulation& simulation) {
   test_bed.acquire_lease(reader, test_bed.directory_id);
   Node& leader = test_bed.wait_for_leader(kProxyId);
   test_bed.block_links({&leader}, test_bed.get_cluster().list_nodes());
+  // The successor's recall would make the reader look for the new leader.
+  for (const Node* node : test_bed.get_cluster().list_members(kProxyId)) {
+    if (node != &leader)
+      simulation.get_network().block_link(node->get_address(), reader.machine.get_address());
+  }
   leader.machine.get_process().get_loop().pause();
   test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
   const Operation& read = test_bed.start_read(reader, test_bed.directory_id);

@@ -90,6 +90,8 @@ Task<LeaseCache::Fetched> LeaseCache::fetch(LeasedRead read, pb::SetRequest requ
   if (has_released_leases_) co_return fetched;
   const LeaseHolder::Update update = holder_.apply_reply(&read, fetched.reply, recall_count);
   fetched.lease = {update.lease};
+  if (const pb::Grantor& grantor = fetched.reply.response.lease().grantor(); grantor.is_proxy())
+    renewer_.announce_session(grantor.set_id());
   run_hooks(update.ended_leases);
   co_return fetched;
 }
@@ -108,6 +110,7 @@ void LeaseCache::refresh_lease(ReadLease& lease, bool is_recurring) {
 Task<LeaseCache::Answer> LeaseCache::request_again(const ReadLease& lease, bool is_recurring) {
   LeaseSession& session = *lease.session;
   session.renewal_sent_at = router_.get_loop().now();
+  renewer_.announce_session(session.grantor.set_id);
   pb::SetRequest request = make_owner_request(lease.read);
   request.set_lease_interest(pb::LEASE_INTEREST_READ);
   request.mutable_lease_request()->set_is_recurring(is_recurring);

@@ -8,6 +8,8 @@ namespace {
 
 // A member that has restarted cannot reach the session for up to this long.
 constexpr Duration kAnnouncementPeriod = 10s;
+// A client that ends earlier opens no connection to a follower.
+constexpr Duration kAnnouncementDelay = 250ms;
 // An exit must not wait for the end of an outage.
 constexpr Duration kFlushTimeout = 500ms;
 
@@ -88,10 +90,16 @@ Task<> LeaseRenewer::flush_releases() {
 
 void LeaseRenewer::announce_session(SetId set_id) {
   const MonotonicTime now = router_.get_loop().now();
+  if (now < next_announcement_times_[set_id]) return;
+  next_announcement_times_[set_id] = now + kAnnouncementPeriod;
+  tasks_.spawn(send_announcement(set_id));
+}
+
+Task<> LeaseRenewer::send_announcement(SetId set_id) {
+  co_await sleep_for(router_.get_loop(), kAnnouncementDelay);
   const VolumeLayout& layout = router_.get_layout();
   const pb::ReplicaSet* replica_set = layout.find_set(set_id);
-  if (replica_set == nullptr || now < next_announcement_times_[set_id]) return;
-  next_announcement_times_[set_id] = now + kAnnouncementPeriod;
+  if (replica_set == nullptr) co_return;
   pb::SetRequest request;
   request.set_volume_id(layout.get_volume_id());
   request.set_set_id(set_id);

@@ -44,6 +44,7 @@ class LeaseRenewer {
   [[nodiscard]] bool has_release_due_by(SetId set_id, MonotonicTime time) const;
   Task<bool> send_releases(SetId set_id, MonotonicTime max_due_time);
   Task<> send_overdue_releases();
+  Task<> send_announcement(SetId set_id);
 
   Transport& transport_;
   Router& router_;

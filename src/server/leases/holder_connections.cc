@@ -18,10 +18,9 @@ void HolderConnections::record_request(ConnectionId connection_id, const pb::Set
     known_id = connection_id;
 }
 
-bool HolderConnections::push_recall(const pb::Recall& message) {
+void HolderConnections::push_recall(const pb::Recall& message) {
   const ConnectionId* connection_id = connection_ids_.find(message.session_id());
   if (connection_id != nullptr) transport_.push(*connection_id, Service::kClient, encode_message(message));
-  return connection_id != nullptr;
 }
 
 void HolderConnections::announce_successor(std::uint64_t session_id, SetId successor_id) {

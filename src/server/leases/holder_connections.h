@@ -9,13 +9,16 @@
 
 namespace shoal {
 
+// A successor repeats its recalls this often, because their holders may be about to connect.
+constexpr Duration kTakeoverPushPeriod = 15ms;
+
 class HolderConnections {
  public:
   explicit HolderConnections(Transport& transport) : transport_(transport) {}
 
   void record_request(ConnectionId connection_id, const pb::SetRequest& request, bool has_payloads);
-  // Pushes `message` to its session_id. Returns false if no connection is known.
-  bool push_recall(const pb::Recall& message);
+  // Pushes `message` to its session_id. Drops it if no connection is known.
+  void push_recall(const pb::Recall& message);
   // Asks the session to contact the leader of `successor_id`.
   void announce_successor(std::uint64_t session_id, SetId successor_id);
 

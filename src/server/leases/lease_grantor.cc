@@ -4,7 +4,6 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/lease_names.h"
-#include "rpc/message_codec.h"
 #include "server/service/clock_error.h"
 
 namespace shoal {
@@ -21,8 +20,8 @@ constexpr std::size_t kMaxTotalQueuedRecallCount = 131072;
 
 }  // namespace
 
-LeaseGrantor::LeaseGrantor(LeaderContext& context, Transport& transport, bool is_proxy)
-    : context_(context), transport_(transport), last_recall_id_(context.loop.generate_random() / 2) {
+LeaseGrantor::LeaseGrantor(LeaderContext& context, HolderConnections& connections, bool is_proxy)
+    : context_(context), connections_(connections), last_recall_id_(context.loop.generate_random() / 2) {
   identity_.set_set_id(context.state.get_set_id());
   identity_.set_is_proxy(is_proxy);
   tasks_.spawn(remove_idle_sessions());
@@ -102,31 +101,26 @@ void LeaseGrantor::start_recall(const LeaseKey& key) {
     session.queued_recalls.emplace(++last_recall_id_, key);
     if (session.queued_recalls.size() > kMaxQueuedRecallCount) end_epoch(session);
     add_pending_recall({key, last_recall_id_}, session_id, session.proxy_set_id,
-                       std::min(lease.lifetime_end, session.renewed_at + add_clock_error(lease.term)));
+                       std::min(lease.lifetime_end, session.renewed_at + add_clock_error(lease.term)),
+                       kRecallRepeatPeriod);
   }
 }
 
-void LeaseGrantor::start_inherited_recall(const LeaseKey& key, SetId proxy_set_id, MonotonicTime deadline) {
-  add_pending_recall({key, ++last_recall_id_}, /*session_id=*/0, proxy_set_id, deadline);
-}
-
-void LeaseGrantor::start_recall_of_all_leases() {
-  for (auto& [session_id, session] : sessions_) {
-    end_epoch(session);
-    add_pending_recall({LeaseKey(), ++last_recall_id_}, session_id, session.proxy_set_id,
-                       session.renewed_at + add_clock_error(session.max_term));
-  }
+void LeaseGrantor::start_inherited_recall(const LeaseKey& key, std::uint64_t session_id, SetId proxy_set_id,
+                                          MonotonicTime deadline) {
+  add_pending_recall({key, ++last_recall_id_}, session_id, proxy_set_id, deadline,
+                     proxy_set_id == kNoSet ? kTakeoverPushPeriod : kRecallRepeatPeriod);
 }
 
 void LeaseGrantor::add_pending_recall(const RecallId& id, std::uint64_t session_id, SetId proxy_set_id,
-                                      MonotonicTime deadline) {
+                                      MonotonicTime deadline, Duration repeat_period) {
   if (deadline <= context_.loop.now()) return;
   pending_recalls_.emplace(id, PendingRecall{session_id, deadline, Notifier(context_.loop)});
-  tasks_.spawn(deliver_recall(id, session_id, proxy_set_id, deadline));
+  tasks_.spawn(deliver_recall(id, session_id, proxy_set_id, deadline, repeat_period));
 }
 
 Task<> LeaseGrantor::deliver_recall(RecallId id, std::uint64_t session_id, SetId proxy_set_id,
-                                    MonotonicTime deadline) {
+                                    MonotonicTime deadline, Duration repeat_period) {
   pb::Recall message;
   message.set_session_id(session_id);
   *message.mutable_grantor() = identity_;
@@ -136,13 +130,12 @@ Task<> LeaseGrantor::deliver_recall(RecallId id, std::uint64_t session_id, SetId
   recall.set_recall_id(id.second);
   while (pending_recalls_.contains(id) && context_.loop.now() < deadline) {
     if (proxy_set_id == kNoSet) {
-      if (const auto session = sessions_.find(session_id); session != sessions_.end())
-        transport_.push(session->second.connection_id, Service::kClient, encode_message(message));
+      connections_.push_recall(message);
     } else if (co_await recall_from_proxy(proxy_set_id, recall)) {
       acknowledge_recall(session_id, recall);
       break;
     }
-    co_await sleep_for(context_.loop, kRecallRepeatPeriod);
+    co_await sleep_for(context_.loop, repeat_period);
   }
   finish_recall(id);
 }
@@ -163,17 +156,17 @@ Task<bool> LeaseGrantor::recall_from_proxy(SetId set_id, pb::ReadRecall recall) 
 }
 
 void LeaseGrantor::acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
-  const auto session = sessions_.find(session_id);
-  if (session_id == 0 || session == sessions_.end()) return;
+  if (session_id == 0) return;
   if (recall.recall_id() == 0) {
-    sessions_.erase(session);
+    sessions_.erase(session_id);
     for (auto next = pending_recalls_.begin(); next != pending_recalls_.end();) {
       if (const auto pending = next++; pending->second.session_id == session_id)
         finish_recall(RecallId(pending->first));
     }
     return;
   }
-  session->second.queued_recalls.erase(recall.recall_id());
+  if (const auto session = sessions_.find(session_id); session != sessions_.end())
+    session->second.queued_recalls.erase(recall.recall_id());
   const RecallId id{{recall.inode_id(), recall.name()}, recall.recall_id()};
   const auto pending = pending_recalls_.find(id);
   if (pending != pending_recalls_.end() && pending->second.session_id == session_id) finish_recall(id);
@@ -217,6 +210,11 @@ void LeaseGrantor::end_proxy_epochs() {
   for (auto& [session_id, session] : sessions_) {
     if (session.proxy_set_id != kNoSet) end_epoch(session);
   }
+}
+
+MonotonicTime LeaseGrantor::get_renewal_time(std::uint64_t session_id) const {
+  const auto session = sessions_.find(session_id);
+  return session == sessions_.end() ? MonotonicTime::min() : session->second.renewed_at;
 }
 
 bool LeaseGrantor::has_lease(std::uint64_t session_id, const LeaseKey& key) const {

@@ -1,5 +1,5 @@
 // The grantor's side of read leases: an owner's, towards clients and proxies, and a proxy's, towards clients.
-// routing/lease_holder.h has the other side. Holders are known only in memory, which is bounded.
+// routing/lease_holder.h has the other side. The caller logs each holder before its first grant.
 //
 // Invariants:
 // - A renewal carries every recall that its session may not have applied, or else has a new epoch. A holder
@@ -13,13 +13,11 @@
 #include <list>
 #include <map>
 
-#include "protocol/lease_key.h"
+#include "protocol/lease_terms.h"
+#include "server/leases/holder_connections.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
-
-// Of the leases that a proxy grants.
-constexpr Duration kProxyClientTerm = 1250ms;
 
 class LeaseGrantor {
  public:
@@ -37,7 +35,7 @@ class LeaseGrantor {
     std::map<InodeId, pb::AccessTimeChange> queued_access_times;
   };
 
-  LeaseGrantor(LeaderContext& context, Transport& transport, bool is_proxy);
+  LeaseGrantor(LeaderContext& context, HolderConnections& connections, bool is_proxy);
 
   // Renews the session of the sender of `request`, and fills in `grant` but for the leased key. Requires that
   // this replica has been the confirmed leader at some time since the request arrived.
@@ -52,11 +50,10 @@ class LeaseGrantor {
 
   // Recalls the leases on `key`, in the background.
   void start_recall(const LeaseKey& key);
-  // As start_recall, for a lease that another leader may have granted to a proxy, and that ends by
-  // `deadline`.
-  void start_inherited_recall(const LeaseKey& key, SetId proxy_set_id, MonotonicTime deadline);
-  // Recalls all leases, with one recall of LeaseKey() for each session.
-  void start_recall_of_all_leases();
+  // As start_recall, for a lease that another leader may have granted, and that ends by `deadline`. Its
+  // holder is the client `session_id`, or else the set `proxy_set_id`.
+  void start_inherited_recall(const LeaseKey& key, std::uint64_t session_id, SetId proxy_set_id,
+                              MonotonicTime deadline);
   // With recall id 0, the holder has ended all its leases and takes no more.
   void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
   [[nodiscard]] bool has_pending_recall(const LeaseKey& key) const;
@@ -66,6 +63,8 @@ class LeaseGrantor {
   // No later renewal extends a lease that a proxy has now.
   void end_proxy_epochs();
 
+  // Returns MonotonicTime::min() for an unknown session.
+  [[nodiscard]] MonotonicTime get_renewal_time(std::uint64_t session_id) const;
   // True if the session was granted `key` in its present epoch.
   [[nodiscard]] bool has_lease(std::uint64_t session_id, const LeaseKey& key) const;
   // The pointers are valid until the caller suspends.
@@ -95,14 +94,15 @@ class LeaseGrantor {
 
   static void end_epoch(Session& session);
   void add_pending_recall(const RecallId& id, std::uint64_t session_id, SetId proxy_set_id,
-                          MonotonicTime deadline);
-  Task<> deliver_recall(RecallId id, std::uint64_t session_id, SetId proxy_set_id, MonotonicTime deadline);
+                          MonotonicTime deadline, Duration repeat_period);
+  Task<> deliver_recall(RecallId id, std::uint64_t session_id, SetId proxy_set_id, MonotonicTime deadline,
+                        Duration repeat_period);
   Task<bool> recall_from_proxy(SetId set_id, pb::ReadRecall recall);
   void finish_recall(const RecallId& id);
   Task<> remove_idle_sessions();
 
   LeaderContext& context_;
-  Transport& transport_;
+  HolderConnections& connections_;
   pb::Grantor identity_;
   std::uint64_t last_recall_id_;
   std::map<std::uint64_t, Session> sessions_;

@@ -16,12 +16,13 @@ constexpr std::size_t kRemovalBatchSize = 256;
 
 }  // namespace
 
-LeaseManager::LeaseManager(LeaderContext& context, Transport& transport, FileUseLog& file_uses)
+LeaseManager::LeaseManager(LeaderContext& context, HolderConnections& connections, FileUseLog& file_uses)
     : context_(context),
+      connections_(connections),
       file_uses_(file_uses),
       takeover_clock_(context.state.get_clock()),
       takeover_time_(context.loop.now()),
-      grantor_(context, transport, /*is_proxy=*/false),
+      grantor_(context, connections, /*is_proxy=*/false),
       recall_times_(1024) {
   tasks_.spawn(remove_unused_marks());
 }
@@ -80,17 +81,13 @@ Task<Status> LeaseManager::remove_mark_batch(std::span<std::string> keys) {
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
-Task<bool> LeaseManager::drain(SlotSet slots) {
-  drained_slots_.add(slots);
-  std::vector<std::string> keys = context_.state.leases.list_keys({});
-  std::erase_if(keys, [&](const std::string& key) {
-    const pb::LeaseMark& mark = *context_.state.leases.find(key);
-    return is_write_mark(mark) || is_shared_mark(mark) ||
-           !slots.contains(*find_record_slot(key, std::nullopt));
-  });
-  if (keys.empty()) co_return false;
-  static_cast<void>(co_await remove_marks(std::move(keys)));
-  co_return true;
+void LeaseManager::announce_successor(const SlotSet& slots, SetId successor_id) {
+  std::set<std::uint64_t> client_ids;
+  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
+    if (slots.contains(*find_record_slot(key, std::nullopt)))
+      client_ids.insert(mark.client_ids().begin(), mark.client_ids().end());
+  }
+  for (const std::uint64_t client_id : client_ids) connections_.announce_successor(client_id, successor_id);
 }
 
 // An owner does not see the uses of a shared key, so it goes by the time of the last grant.
@@ -124,10 +121,8 @@ Task<> LeaseManager::remove_unused_marks() {
         if (mark.silence_ms() != 0 && get_holders(key).revocation.expired()) unused_keys.push_back(key);
         continue;
       }
-      const Holders& holders = get_holders(key);
-      const Duration read_idle_timeout =
-          std::max<Duration>(kMarkIdleTimeout, kTermsPerLifetime * (mark.term_ms() * 1ms));
-      if (is_write_mark(mark) || now - holders.last_used >= read_idle_timeout) unused_keys.push_back(key);
+      if (is_write_mark(mark) || now - get_holders(key).last_used >= kTermsPerLifetime * kReadLeaseTerm)
+        unused_keys.push_back(key);
     }
     if (shared_mark_count_ + kRemovalBatchSize > kMaxSharedMarkCount)
       tasks_.spawn(remove_marks(list_oldest_shared_marks()));

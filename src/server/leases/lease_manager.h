@@ -3,7 +3,7 @@
 //
 // A record with a shared mark is leased only to proxies (server/leases/lease_proxy.h), for long terms. Any
 // other is leased to clients, for short terms. A new leader or owner recalls the former from every set, and
-// waits out the latter.
+// the latter from the clients that the mark names.
 //
 // While a revocation waits for a silent proxy, the elapsed part of the term is logged in the shared mark as
 // its silence. No lease is granted under such a mark, so a new leader or owner waits only for the rest.
@@ -31,10 +31,7 @@ class LeaseManager {
   struct Revocation {};
   using RevocationList = std::vector<std::shared_ptr<Revocation>>;
 
-  // No client's read lease is valid for longer after its last renewal.
-  static constexpr Duration kMaxReadLeaseTerm = 2400ms;
-
-  LeaseManager(LeaderContext& context, Transport& transport, FileUseLog& file_uses);
+  LeaseManager(LeaderContext& context, HolderConnections& connections, FileUseLog& file_uses);
 
   void handle_applied_command();
 
@@ -62,20 +59,20 @@ class LeaseManager {
     grantor_.count_valid_leases(counts);
   }
 
-  // Recalls or waits out the leases on `key`. A write mark is then gone. For a read mark, it adds to
-  // `revocations` and to `command`, which removes the mark.
+  // Recalls or waits out the leases on `key`. A write mark of disk formats 1 to 3 is then gone. For a read
+  // mark, it adds to `revocations` and to `command`, which removes the mark.
   Task<Status> revoke(std::string key, pb::SetCommand& command, RevocationList& revocations);
   // Revokes the leases on `keys` and removes their marks.
   Task<Status> remove_marks(std::vector<std::string> keys);
 
-  // Grants no client a read lease in `slots` until resume_grants, and removes the marks of such leases. The
-  // next leader or owner then has no leases to wait out. Returns false if there were none.
-  Task<bool> drain(SlotSet slots);
-  void resume_grants() { drained_slots_ = {}; }
+  // Asks the clients that marks in `slots` name to contact the leader that inherits them.
+  void announce_successor(const SlotSet& slots, SetId successor_id);
 
  private:
   static constexpr std::size_t kMaxMarkCount = 65536;
   static constexpr std::size_t kMaxSharedMarkCount = kMaxMarkCount / 2;
+  static constexpr int kMaxMarkedClientCount =
+      64;  // Further clients get no lease on that key from its owner.
   // A client asks again for a lease that it still uses, which tells the leader which marks it can remove.
   static constexpr int kTermsPerLifetime = 16;
 
@@ -84,7 +81,7 @@ class LeaseManager {
     std::weak_ptr<Revocation> revocation;
     bool is_marking = false;
     bool has_quiet_grants = false;          // Of a wide directory's attributes, since the last invalidation.
-    Timestamp recalled_takeover_clock = 0;  // The proxies' leases from before that takeover were recalled.
+    Timestamp recalled_takeover_clock = 0;  // The leases from before that takeover were recalled.
     Timestamp recalled_mark_timestamp = 0;  // All leases under the mark with this marked_at were recalled.
   };
 
@@ -115,11 +112,11 @@ class LeaseManager {
   Task<> remove_unused_marks();
 
   LeaderContext& context_;
+  HolderConnections& connections_;
   FileUseLog& file_uses_;
-  // When this leader last took over slots whose holders it does not know.
+  // When this leader last took over slots.
   Timestamp takeover_clock_;
   MonotonicTime takeover_time_;
-  SlotSet drained_slots_;
   SlotSet leased_slots_;  // The owned slots, as of the last command.
   LeaseGrantor grantor_;
   SharingDetector sharing_;

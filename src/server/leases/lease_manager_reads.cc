@@ -12,10 +12,6 @@
 namespace shoal {
 namespace {
 
-// Task directories and new files are removed soon, so their leases are short: a failover or a handoff
-// delays their removal by at most one term. The term doubles as a record stays in use.
-constexpr Duration kFirstTerm = 300ms;
-constexpr int kAgePerTerm = 25;
 // Every proxy renews at every owner, and a set that is down delays changes to its keys for a term. The term
 // therefore grows with the volume: up to 60 sets, a leader gets about one renewal a second.
 constexpr Duration kProxyTermPerSet = 1s;
@@ -27,7 +23,7 @@ constexpr Duration kSilenceLogPeriod = 250ms;
 // Keeps a command below the size of a bulk command, which later ones can overtake.
 constexpr std::size_t kMaxSilenceBatchSize = 128;
 
-static_assert(std::max(kMaxDirectoryTerm, kProxyClientTerm) <= LeaseManager::kMaxReadLeaseTerm);
+static_assert(kMinProxyTerm >= 4 * add_clock_error(kProxyClientTerm));
 
 SetId find_last_set_id(const VolumeLayout& layout) {
   return layout.get_sets().empty() ? kNoSet : layout.get_sets().rbegin()->first;
@@ -78,7 +74,7 @@ std::optional<std::string> LeaseManager::grant_read_lease(const pb::SetRequest& 
   if (response.is_shared()) {
     grant_to_proxy(*target, request, connection_id, response);
     if (is_from_proxy && !response.has_lease() && get_holders(target->key).is_marking) return target->key;
-  } else if (!has_shared_mark && !drained_slots_.contains(request.slot()) &&
+  } else if (!has_shared_mark &&
              request.lease_interest() >=
                  (target->is_directory ? pb::LEASE_INTEREST_DIRECTORY : pb::LEASE_INTEREST_READ)) {
     grant_to_client(*target, request, connection_id, response);
@@ -90,19 +86,19 @@ void LeaseManager::grant_to_client(const LeaseTarget& target, const pb::SetReque
                                    ConnectionId connection_id, pb::SetResponse& response) {
   Holders& holders = get_holders(target.key);
   if (!holders.revocation.expired()) return;
-  holders.last_used = context_.loop.now();
   const pb::LeaseMark* mark = context_.state.leases.find(target.key);
-  if (mark == nullptr) {
-    if (holders.is_marking) return context_.log.flush_deferred();
-    return tasks_.spawn(mark_record(target.key, make_mark(target, kFirstTerm)));
+  if (mark != nullptr &&
+      (names_client(*mark, request.session_id()) || !is_enforced(SafetyRule::kLogReadLeaseHolders))) {
+    holders.last_used = context_.loop.now();
+    return add_grant(target, request, connection_id, kReadLeaseTerm,
+                     target.max_lifetime.value_or(kTermsPerLifetime * kReadLeaseTerm), response);
   }
-  const Duration term = mark->term_ms() * 1ms;
-  add_grant(target, request, connection_id, term, target.max_lifetime.value_or(kTermsPerLifetime * term),
-            response);
-  if (term < target.max_term && context_.estimate_age(mark->marked_at()) >= 2 * term * kAgePerTerm &&
-      !holders.is_marking) {
-    tasks_.spawn(mark_record(target.key, make_mark(target, 2 * term)));
-  }
+  if (holders.is_marking) return context_.log.flush_deferred();
+  if (mark != nullptr && mark->client_ids_size() >= kMaxMarkedClientCount) return;
+  holders.last_used = context_.loop.now();
+  pb::LeaseMark added = make_mark(target, kReadLeaseTerm);
+  added.add_client_ids(request.session_id());
+  tasks_.spawn(mark_record(target.key, std::move(added)));
 }
 
 void LeaseManager::grant_to_proxy(const LeaseTarget& target, const pb::SetRequest& request,
@@ -196,14 +192,14 @@ void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
 }
 
 MonotonicTime LeaseManager::get_inherited_expiry(const pb::LeaseMark& mark) const {
-  if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kWaitOutPreviousLeases)) return {};
+  if (mark.marked_at() > takeover_clock_ || !is_enforced(SafetyRule::kRecallInheritedLeases)) return {};
   return std::min(takeover_time_, context_.loop.now() - mark.silence_ms() * 1ms) +
          add_clock_error(mark.term_ms() * 1ms);
 }
 
 void LeaseManager::recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark) {
   const MonotonicTime expiry_time = get_inherited_expiry(mark);
-  if (expiry_time <= context_.loop.now() || !is_shared_mark(mark)) return;
+  if (expiry_time <= context_.loop.now()) return;
   Holders& holders = get_holders(key);
   // A later takeover brings no further leases under a mark with a silence.
   if (mark.silence_ms() != 0 &&
@@ -211,7 +207,9 @@ void LeaseManager::recall_inherited_leases(const std::string& key, const pb::Lea
     return;
   if (std::exchange(holders.recalled_takeover_clock, takeover_clock_) == takeover_clock_) return;
   for (SetId set_id = 1; set_id <= mark.max_proxy_set_id(); ++set_id)
-    grantor_.start_inherited_recall(to_lease_key(key), set_id, expiry_time);
+    grantor_.start_inherited_recall(to_lease_key(key), /*session_id=*/0, set_id, expiry_time);
+  for (const std::uint64_t client_id : mark.client_ids())
+    grantor_.start_inherited_recall(to_lease_key(key), client_id, kNoSet, expiry_time);
 }
 
 // The next owner of a slot counts on their expiry, so this set must not renew them.
@@ -237,15 +235,13 @@ Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases
     recall_inherited_leases(key, *mark);
     if (is_shared_mark(*mark) && (lease_key.name.empty() || lease_key.name == kDirectoryAttributesName))
       record_proxy_use(lease_key.inode_id, mark->covers_permissions_only() || !lease_key.name.empty());
-    const MonotonicTime now = context_.loop.now();
-    const Duration delay = is_shared_mark(*mark) ? 0s : get_inherited_expiry(*mark) - now;
-    if (delay <= 0s && !grantor_.has_pending_recall(lease_key)) break;
-    recall_times_[key] = now;
+    if (!grantor_.has_pending_recall(lease_key)) break;
+    recall_times_[key] = context_.loop.now();
     if (is_shared_mark(*mark)) {
       revoking_shared_keys_.insert(key);
       if (silence_task_.empty()) silence_task_.spawn(log_proxy_silences());
     }
-    co_await (delay > 0s ? sleep_for(context_.loop, delay) : grantor_.wait_for_recalls(lease_key));
+    co_await grantor_.wait_for_recalls(lease_key);
     recall_times_[key] = context_.loop.now();
   }
   co_return revocation;

@@ -5,7 +5,7 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/lease_names.h"
-#include "protocol/proxy_lease_rules.h"
+#include "protocol/lease_terms.h"
 #include "server/service/clock_error.h"
 
 namespace shoal {
@@ -15,17 +15,24 @@ namespace {
 // remaining time is too short for a client's term.
 constexpr Duration kRenewalMargin = 4s;
 constexpr int kMaxPrefetchedReadCount = 96;
+// A client's record is removed after one or two such periods without a renewal. Its next lease waits for a
+// commit.
+constexpr Duration kClientIdlePeriod = 5s;
+static_assert(kClientIdlePeriod >= add_clock_error(kProxyClientTerm));
 
 }  // namespace
 
-LeaseProxy::LeaseProxy(LeaderContext& context, Transport& transport)
+LeaseProxy::LeaseProxy(LeaderContext& context, Transport& transport, LeaseLog& log,
+                       HolderConnections& connections)
     : context_(context),
+      log_(log),
+      connections_(connections),
       holder_(context.loop.generate_random(), kMaxCacheSize),
-      grantor_(context, transport, /*is_proxy=*/true),
+      grantor_(context, connections, /*is_proxy=*/true),
       move_announcer_(transport),
-      has_logged_clients_(context.state.get_counters().may_have_proxy_clients()) {
-  if (has_logged_clients_ && is_enforced(SafetyRule::kWaitOutPreviousProxy))
-    inherited_expiry_time_ = context.loop.now() + add_clock_error(kProxyClientTerm);
+      takeover_time_(context.loop.now()),
+      inherited_client_ids_(list_recorded_clients()) {
+  tasks_.spawn(remove_idle_client_records());
 }
 
 Task<Status> LeaseProxy::confirm_leadership() {
@@ -33,25 +40,21 @@ Task<Status> LeaseProxy::confirm_leadership() {
   co_return co_await context_.log.confirm_leadership();
 }
 
-Task<Status> LeaseProxy::log_client_state(bool may_have_clients) {
-  const std::uint64_t change_count = state_change_count_;
-  pb::SetCommand command;
-  command.set_record_proxy_clients(may_have_clients);
-  SHOAL_CO_TRY(to_status((co_await context_.propose(command)).outcome()));
-  if (may_have_clients && change_count == state_change_count_) has_logged_clients_ = true;
-  co_return {};
-}
-
 Task<Status> LeaseProxy::serve_read(const pb::SetRequest& request, ConnectionId connection_id,
                                     SetReply& reply) {
   SHOAL_CO_ASSIGN(const LeasedRead read, decode_leased_read(request.proxy_read()));
   // The reply to an earlier fetch may precede a change that the sender has seen, unless a lease covers it.
   const std::uint64_t earlier_fetch_count = is_enforced(SafetyRule::kRefetchForLateReader) ? fetch_count_ : 0;
-  if (!has_logged_clients_ && !is_draining_) SHOAL_CO_TRY(co_await log_client_state(true));
   SHOAL_CO_TRY(co_await confirm_leadership());
   for (std::shared_ptr<Fetch> fetch;;) {
-    if (!has_logged_clients_ || context_.state.get_owned_slots().empty()) co_return ErrorCode::kWouldBlock;
+    if (context_.state.get_owned_slots().empty()) co_return ErrorCode::kWouldBlock;
     if (const std::shared_ptr<ReadLease> lease = find_grantable_lease(read)) {
+      if (const LeaseRecordId id(kProxyClientsId, request.session_id());
+          !log_.is_logged(id) && is_enforced(SafetyRule::kLogReadLeaseHolders)) {
+        const Status status = co_await log_.add_record(id);
+        if (!status) co_return ErrorCode::kWouldBlock;
+        continue;
+      }
       grant_lease(*lease, request, connection_id, reply);
       break;
     }
@@ -91,8 +94,7 @@ void LeaseProxy::grant_lease(const ReadLease& lease, const pb::SetRequest& reque
     grant.set_lifetime_ms(std::max<Duration>(*lifetime, 0s) / 1ms);
   }
   const bool is_renewal = grantor_.has_lease(request.session_id(), lease.key);
-  grantor_.add_lease(request.session_id(), lease.key, get_proxied_lease_term(lease.key, kProxyClientTerm),
-                     lifetime);
+  grantor_.add_lease(request.session_id(), lease.key, get_proxied_lease_term(lease.key), lifetime);
   const pb::Outcome& outcome = reply.response.outcome();
   if (!is_renewal && (outcome.has_entry() || outcome.attributes().has_directory())) {
     prefetch_subtree(outcome.has_entry() ? outcome.entry().inode_id() : lease.key.inode_id,
@@ -112,8 +114,7 @@ void LeaseProxy::prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb
                                 operation == pb::SetRequest::kGetPermissions ||
                                 (operation == pb::SetRequest::kGetAttributes && lease->key.name.empty());
       if (!is_path_read || lease->lifetime || grantor_.has_lease(session_id, lease->key)) continue;
-      grantor_.add_lease(session_id, lease->key, get_proxied_lease_term(lease->key, kProxyClientTerm),
-                         std::nullopt);
+      grantor_.add_lease(session_id, lease->key, get_proxied_lease_term(lease->key), std::nullopt);
       pb::PrefetchedRead& prefetched = *grant.add_prefetched_reads();
       *prefetched.mutable_read() = encode_leased_read(lease->read);
       prefetched.set_key_name(lease->key.name);
@@ -204,13 +205,21 @@ void LeaseProxy::recall_from_clients(const LeaseList& ended_leases) {
 Task<Status> LeaseProxy::serve_recall(LeaseKey key) {
   recall_from_clients(holder_.apply_recall(key));
   SHOAL_CO_TRY(co_await confirm_leadership());
+  if (is_enforced(SafetyRule::kRecallInheritedProxyClients)) {
+    for (const std::uint64_t client_id : inherited_client_ids_)
+      grantor_.start_inherited_recall(key, client_id, kNoSet,
+                                      takeover_time_ + add_clock_error(get_proxied_lease_term(key)));
+  }
   if (is_enforced(SafetyRule::kWaitForProxyClients)) co_await grantor_.wait_for_recalls(key);
-  const MonotonicTime expiry_time =
-      inherited_expiry_time_ -
-      add_clock_error(kProxyClientTerm - get_proxied_lease_term(key, kProxyClientTerm));
-  if (const Duration delay = expiry_time - context_.loop.now(); delay > 0s)
-    co_await sleep_for(context_.loop, delay);
   co_return {};
+}
+
+void LeaseProxy::acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
+  grantor_.acknowledge_recall(session_id, recall);
+  if (recall.recall_id() != 0) return;
+  std::erase(inherited_client_ids_, session_id);
+  const pb::LeaseRelease release = make_release({kProxyClientsId, session_id}, /*sequence=*/0);
+  log_.start_releases({&release, 1}, Urgency::kDeferred);
 }
 
 // A holder reads the directory without a request, so each one that was active lately counts as a reader.
@@ -228,19 +237,30 @@ Task<> LeaseProxy::relay_move(const pb::DirectoryMove& move, std::uint64_t sende
     co_await move_announcer_.announce_move(move, sender_id, slots.get_intervals().front().begin);
 }
 
-Task<> LeaseProxy::drain() {
-  is_draining_ = true;
-  const std::uint64_t change_count = ++state_change_count_;
-  if (!std::exchange(has_logged_clients_, false)) co_return;
-  grantor_.start_recall_of_all_leases();
-  if (is_enforced(SafetyRule::kDrainProxyClients)) co_await grantor_.wait_for_recalls({});
-  if (change_count == state_change_count_ && context_.loop.now() >= inherited_expiry_time_)
-    static_cast<void>(co_await log_client_state(false));
+std::vector<std::uint64_t> LeaseProxy::list_recorded_clients() const {
+  std::vector<std::uint64_t> client_ids;
+  for (const auto& [id, record] :
+       get_inode_items(context_.state.lease_records.get_records(), kProxyClientsId))
+    client_ids.push_back(id.second);
+  return client_ids;
 }
 
-void LeaseProxy::resume_grants() {
-  is_draining_ = false;
-  ++state_change_count_;
+void LeaseProxy::announce_successor() {
+  for (const std::uint64_t client_id : list_recorded_clients())
+    connections_.announce_successor(client_id, context_.state.get_set_id());
+}
+
+Task<> LeaseProxy::remove_idle_client_records() {
+  while (true) {
+    co_await sleep_for(context_.loop, kClientIdlePeriod);
+    inherited_client_ids_.clear();
+    std::vector<pb::LeaseRelease> revocations;
+    for (const std::uint64_t client_id : list_recorded_clients()) {
+      if (grantor_.get_renewal_time(client_id) + kClientIdlePeriod <= context_.loop.now())
+        revocations.push_back(make_release({kProxyClientsId, client_id}, /*sequence=*/0));
+    }
+    log_.start_releases(revocations, Urgency::kDeferred);
+  }
 }
 
 }  // namespace shoal

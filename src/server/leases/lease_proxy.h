@@ -4,14 +4,14 @@
 // Invariant: a client's lease never outlasts the set's lease on the same key.
 // - Before a renewal, the proxy recalls every key whose lease would not outlast that renewal.
 // - It acknowledges a recall only after its clients have, or their leases have expired.
-// - A new leader does not know the clients, so it acknowledges nothing until their leases have expired,
-// unless
-//   the log says that there are none.
+// - The log names every client that may have a lease. For one term, a new leader passes each recall to all of
+//   them.
 #pragma once
 
 #include "routing/lease_holder.h"
 #include "server/directories/move_announcer.h"
 #include "server/leases/lease_grantor.h"
+#include "server/leases/lease_log.h"
 
 namespace shoal {
 
@@ -20,15 +20,13 @@ class LeaseProxy {
   static constexpr std::size_t kMaxCacheSize = 64 * kMiB;
   static constexpr std::size_t kMaxPrefetchedEntryCount = 8;  // Of one directory.
 
-  LeaseProxy(LeaderContext& context, Transport& transport);
+  LeaseProxy(LeaderContext& context, Transport& transport, LeaseLog& log, HolderConnections& connections);
 
   // Answers a valid proxy_read with the owner's reply. After an error, the client asks the owner.
   Task<Status> serve_read(const pb::SetRequest& request, ConnectionId connection_id, SetReply& reply);
   // Succeeds once no client of this set can answer under a lease on `key`.
   Task<Status> serve_recall(LeaseKey key);
-  void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
-    grantor_.acknowledge_recall(session_id, recall);
-  }
+  void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
   // As MoveAnnouncer::announce_move, for the clients that read the directory through this proxy.
   Task<> relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id);
   void acknowledge_move(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement) {
@@ -38,10 +36,8 @@ class LeaseProxy {
     grantor_.count_valid_leases(counts);
   }
 
-  // Serves no read until resume_grants, recalls all leases and logs that, so that the next leader need not
-  // wait.
-  Task<> drain();
-  void resume_grants();
+  // Asks the recorded clients to contact this set's next leader.
+  void announce_successor();
 
  private:
   struct Fetch {
@@ -51,7 +47,8 @@ class LeaseProxy {
   };
 
   Task<Status> confirm_leadership();
-  Task<Status> log_client_state(bool may_have_clients);
+  [[nodiscard]] std::vector<std::uint64_t> list_recorded_clients() const;
+  Task<> remove_idle_client_records();
   std::shared_ptr<ReadLease> find_grantable_lease(const LeasedRead& read);
   void grant_lease(const ReadLease& lease, const pb::SetRequest& request, ConnectionId connection_id,
                    SetReply& reply);
@@ -67,13 +64,13 @@ class LeaseProxy {
   void add_move_watches(const LeaseKey& key);
 
   LeaderContext& context_;
+  LeaseLog& log_;
+  HolderConnections& connections_;
   LeaseHolder holder_;
   LeaseGrantor grantor_;
   MoveAnnouncer move_announcer_;
-  bool has_logged_clients_;
-  bool is_draining_ = false;
-  std::uint64_t state_change_count_ = 0;                  // Of is_draining_.
-  MonotonicTime inherited_expiry_time_;                   // Of the leases that earlier leaders granted.
+  MonotonicTime takeover_time_;
+  std::vector<std::uint64_t> inherited_client_ids_;
   MonotonicTime min_expiry_time_ = MonotonicTime::max();  // No session with an owner expires earlier.
   std::uint64_t fetch_count_ = 0;
   std::map<LeasedRead, std::shared_ptr<Fetch>> fetches_;

@@ -69,17 +69,14 @@ std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const
   const bool is_directory =
       S_ISDIR(request.has_lookup() ? outcome.entry().file_type() : outcome.attributes().mode());
   if (!is_directory && request.has_get_permissions()) return std::nullopt;
-  const Duration max_term = is_directory ? kMaxDirectoryTerm : kMaxFileTerm;
   if (request.has_lookup()) {
     if (is_widening(context.state, request.lookup().directory_id())) return std::nullopt;
-    return LeaseTarget{
-        .key = make_entry_key(request.lookup()), .max_term = max_term, .is_directory = is_directory};
+    return LeaseTarget{.key = make_entry_key(request.lookup()), .is_directory = is_directory};
   }
   if (is_directory && request.has_get_attributes())
     return find_directory_target(context, outcome.attributes(), has_deferred_times);
   if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
   return LeaseTarget{.key = make_inode_key(outcome.attributes().inode_id()),
-                     .max_term = max_term,
                      .covers_permissions_only = is_directory,
                      .is_directory = is_directory};
 }

@@ -9,13 +9,8 @@
 
 namespace shoal {
 
-// Of the leases that an owner grants to clients.
-constexpr Duration kMaxFileTerm = 600ms;
-constexpr Duration kMaxDirectoryTerm = 2400ms;
-
 struct LeaseTarget {
   std::string key;  // Of the mark.
-  Duration max_term = kMaxFileTerm;
   bool covers_permissions_only = false;
   bool is_directory = false;  // Otherwise a lease needs more uses.
   // No renewal extends the lease beyond this, at a proxy or its clients either.

@@ -13,6 +13,7 @@ static_assert(kShortWatchRetention >= add_clock_error(kInheritedShortWatchTerm))
 // A holder must request a watch again after this time. That ends the watches that it does not know of.
 constexpr Duration kMaxWatchLifetime = 5min;
 constexpr Duration kHolderRetention = 10min;
+constexpr Duration kPushPeriod = 100ms;
 constexpr int kMaxTransferredWatchCount = 65536;
 
 }  // namespace
@@ -230,7 +231,8 @@ bool WatchTable::has_unlogged_watch(InodeId inode_id, std::uint64_t session_id) 
 }
 
 Duration WatchTable::get_push_period() const {
-  return !takeovers_.empty() && context_.loop.now() < takeovers_.back().expiry_time ? 15ms : 100ms;
+  return !takeovers_.empty() && context_.loop.now() < takeovers_.back().expiry_time ? kTakeoverPushPeriod
+                                                                                    : kPushPeriod;
 }
 
 Task<> WatchTable::remove_expired_watches() {

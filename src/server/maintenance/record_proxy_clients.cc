@@ -1,4 +1,4 @@
-// Records whether clients may hold leases from this set as a proxy.
+// Only the logs of disk formats up to 4 contain this command. Nothing reads the flag that it sets.
 #include "server/service/operation_list.h"
 
 namespace shoal {

@@ -316,7 +316,8 @@ Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_
   has_stopped_grants_ = true;
   const bool had_short_leases = co_await short_leases_.drain(ShortLeaseManager::Transfer::kHandoff, slots);
   if (had_short_leases) co_return {};
-  if (co_await leases_.drain(std::move(slots))) co_return {};
+  if (const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing())
+    leases_.announce_successor(slots, outgoing->move().destination().id());
   // If the state machine finds the backlog too large, the next batch sends it while no mutation is admitted.
   pacer_.limit_mutations(0);
   transfer_.handoff_time = context_.loop.now();
@@ -326,7 +327,6 @@ Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_
 void MoveSender::remove_client_limits() {
   pacer_.remove_write_limit();
   if (!std::exchange(has_stopped_grants_, false)) return;
-  leases_.resume_grants();
   short_leases_.resume_grants(ShortLeaseManager::Transfer::kHandoff);
 }
 

@@ -126,8 +126,7 @@ void ClientManager::describe_clients(const pb::ClientIdList& clients, pb::SetRes
 }
 
 Duration ClientManager::get_cache_lifetime() {
-  const Duration term = std::max(LeaseManager::kMaxReadLeaseTerm, kLongWatchTerm);
-  return is_enforced(SafetyRule::kWaitOutEvictedCaches) ? add_clock_error(term) : 0s;
+  return is_enforced(SafetyRule::kWaitOutEvictedCaches) ? add_clock_error(kLongWatchTerm) : 0s;
 }
 
 Task<Status> ClientManager::release_client(const pb::SetRequest& request) {

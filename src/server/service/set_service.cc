@@ -91,11 +91,15 @@ class ReplicaSetService final : public SetService {
   void stop_leading() override {
     request_tasks_.cancel_all();
     if (leader_) exported_bytes_ += leader_->move_sender.get_exported_bytes();
-    if (leader_ && is_handing_over_) send_file_uses(*leader_);
+    if (leader_ && is_handing_over_) {
+      send_file_uses(*leader_);
+      leader_->leases.announce_successor(kAllSlots, machine_.get_state().get_set_id());
+      leader_->proxy.announce_successor();
+    }
     leader_.reset();
   }
 
-  // Recalls the read leases, so that the next leader need not wait them out.
+  // Recalls the short leases, which would delay the next leader's election.
   Task<> prepare_handover() override {
     if (!leader_) co_return;
     is_handing_over_ = true;
@@ -109,8 +113,6 @@ class ReplicaSetService final : public SetService {
 
   void cancel_handover() override {
     if (!std::exchange(is_handing_over_, false) || !leader_) return;
-    leader_->leases.resume_grants();
-    leader_->proxy.resume_grants();
     leader_->short_leases.resume_grants(ShortLeaseManager::Transfer::kHandover);
   }
 
@@ -152,16 +154,7 @@ class ReplicaSetService final : public SetService {
   }
 
   Task<> drain_leases(Promise<bool> finished) {
-    const Promise<bool> proxy_drained(transport_.get_loop());
-    request_tasks_.spawn(drain_proxy(proxy_drained));
     co_await leader_->short_leases.drain(ShortLeaseManager::Transfer::kHandover, kAllSlots);
-    while (is_handing_over_ && co_await leader_->leases.drain(kAllSlots))
-      co_await sleep_for(transport_.get_loop(), 1ms);
-    finished.set_value(co_await proxy_drained.get_future());
-  }
-
-  Task<> drain_proxy(Promise<bool> finished) {
-    co_await leader_->proxy.drain();
     finished.set_value(true);
   }
 

@@ -1,12 +1,13 @@
 // The entries and inodes that may be leased. It writes through to the Store, and mirrors the marks in memory.
 //
 // Invariant: while a lease is valid its record is marked, and no command changes what a mark covers. The
-// leader therefore recalls the leases and removes the mark first. A new leader or owner does not know the
-// holders, so it recalls them from every proxy or waits out one term, but only for marked records.
+// leader therefore recalls the leases and removes the mark first. A mark names every client or proxy that
+// may hold such a lease, so a new leader or owner can recall it too.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 
@@ -18,6 +19,9 @@ namespace shoal {
 
 inline bool is_write_mark(const pb::LeaseMark& mark) { return mark.writer_session_id() != 0; }
 inline bool is_shared_mark(const pb::LeaseMark& mark) { return mark.max_proxy_set_id() != 0; }
+inline bool names_client(const pb::LeaseMark& mark, std::uint64_t client_id) {
+  return std::ranges::count(mark.client_ids(), client_id) != 0;
+}
 
 // Every `key` is that of the marked entry or inode.
 class LeaseMarks {

@@ -76,7 +76,11 @@ void mark_record(SetState& state, const pb::MarkRecord& request) {
   mark.set_marked_at(state.get_clock());
   if (existing != nullptr) {
     if (is_write_mark(*existing) || is_shared_mark(*existing) != is_shared_mark(mark)) return;
-    if (existing->term_ms() >= mark.term_ms() && existing->max_proxy_set_id() >= mark.max_proxy_set_id())
+    for (const std::uint64_t client_id : existing->client_ids()) {
+      if (!names_client(request.mark(), client_id)) mark.add_client_ids(client_id);
+    }
+    if (existing->term_ms() >= mark.term_ms() && existing->max_proxy_set_id() >= mark.max_proxy_set_id() &&
+        existing->client_ids_size() == mark.client_ids_size())
       return;
     mark.set_marked_at(existing->marked_at());
     mark.set_term_ms(std::max(mark.term_ms(), existing->term_ms()));

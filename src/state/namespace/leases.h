@@ -18,7 +18,7 @@ absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state
                                                            const pb::SetRequest& request,
                                                            const ReadSet& reads);
 
-// Marks a record for read leases, or lengthens the term of its mark.
+// Marks a record for read leases, or adds holders to its mark and lengthens its term.
 void mark_record(SetState& state, const pb::MarkRecord& request);
 // The leader has established that no read lease on `key` is valid.
 void remove_read_mark(SetState& state, const std::string& key);
