@@ -164,13 +164,20 @@ void run_deposed_owner(Simulation& simulation) {
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
+// A server of a third set would relay the requests between the owner and the proxy.
+void isolate_owner_set(ProxyTestBed& test_bed) {
+  const NodeList owner_nodes = test_bed.get_cluster().list_members(kOwnerId);
+  NodeList other_nodes = test_bed.get_cluster().list_nodes();
+  for (Node* node : owner_nodes) std::erase(other_nodes, node);
+  test_bed.block_links(owner_nodes, other_nodes);
+}
+
 void run_cut_off_owner(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
   test_bed.acquire_lease(reader, test_bed.directory_id);
-  test_bed.block_links(test_bed.get_cluster().list_members(kOwnerId),
-                       test_bed.get_cluster().list_members(kProxyId));
+  isolate_owner_set(test_bed);
   test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
   expect_true(test_bed.max_renewal_duration == 0s, "a read waited for an unrelated owner");
   test_bed.verify_last_change(reader, test_bed.directory_id);
@@ -182,8 +189,7 @@ void run_failovers_of_cut_off_owner(Simulation& simulation) {
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
   test_bed.acquire_lease(reader, test_bed.directory_id);
-  test_bed.block_links(test_bed.get_cluster().list_members(kOwnerId),
-                       test_bed.get_cluster().list_members(kProxyId));
+  isolate_owner_set(test_bed);
   const Operation& change = test_bed.start_change(test_bed.directory_id);
   Duration outage_duration{};
   for (int count = 0; count < 2; ++count) {
