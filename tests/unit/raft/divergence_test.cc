@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "group_fixture.h"
+#include "storage/index/key_checksum.h"
 #include "support/index_records.h"
 
 namespace shoal::raft_test {
@@ -65,8 +66,14 @@ TEST_F(DivergenceTest, CopyOfADivergedFollowerGetsNoVote) {
   simulation.run_for(5s);
   // The follower with the lesser id is the first source of a rebuild.
   if (first_follower->member_id > second_follower->member_id) std::swap(first_follower, second_follower);
-  for (auto& [name, index] : first_follower->machine.get_disk_image().get_indexes())
+  for (auto& [name, index] : first_follower->machine.get_disk_image().get_indexes()) {
     ASSERT_TRUE(write_index_value(*index, "stray", "value"));
+    // A source whose keys differ from its key checksum would refuse the copy.
+    Result<storage::KeyChecksum> checksum = storage::load_key_checksum(*index);
+    ASSERT_TRUE(checksum);
+    checksum->add_key("stray");
+    ASSERT_TRUE(write_index_value(*index, storage::kKeyChecksumKey, storage::encode_key_checksum(*checksum)));
+  }
   leader->replica->set_desired_members(
       1, {leader->get_member(), first_follower->get_member(), spare.get_member()});
   EXPECT_TRUE(wait_for_divergence(first_follower));
