@@ -1,5 +1,7 @@
 #include "state/namespace/lease_records.h"
 
+#include <functional>
+
 #include "base/common/safety_rule.h"
 #include "state/namespace/records.h"
 
@@ -14,17 +16,24 @@ std::string make_record_key(const pb::LeaseRecord& record) {
 
 }  // namespace
 
-Status LeaseRecords::load(const SlotSet& owned_slots) {
-  records_.clear();
+Status LeaseRecords::load_proxy_clients() {
+  records_.erase(records_.begin(), get_inode_items(records_, kProxyClientsId).end());
+  return scan_prefix(store_, make_key(Table::kProxyClient),
+                     std::bind_front(&LeaseRecords::load_record, this));
+}
+
+Status LeaseRecords::load_slot_records(const SlotSet& owned_slots) {
+  records_.erase(get_inode_items(records_, kProxyClientsId).end(), records_.end());
   writers_.clear();
   write_lease_holders_.clear();
-  const auto load_record = [this](std::string_view /*key*/, std::string_view value) {
-    const auto record = parse_record<pb::LeaseRecord>(value);
-    index_record(records_[{record.inode_id(), record.holder_id()}] = record);
-    return true;
-  };
-  SHOAL_TRY(scan_prefix(store_, make_key(Table::kProxyClient), load_record));
-  return scan_owned_records(store_, Table::kLeaseRecord, owned_slots, load_record);
+  return scan_owned_records(store_, Table::kLeaseRecord, owned_slots,
+                            std::bind_front(&LeaseRecords::load_record, this));
+}
+
+bool LeaseRecords::load_record(std::string_view /*key*/, std::string_view value) {
+  const auto record = parse_record<pb::LeaseRecord>(value);
+  index_record(records_[{record.inode_id(), record.holder_id()}] = record);
+  return true;
 }
 
 void LeaseRecords::index_record(const pb::LeaseRecord& record) {

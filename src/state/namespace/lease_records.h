@@ -35,7 +35,8 @@ class LeaseRecords {
  public:
   explicit LeaseRecords(Store& store) : store_(store) {}
 
-  Status load(const SlotSet& owned_slots);
+  Status load_proxy_clients();
+  Status load_slot_records(const SlotSet& owned_slots);
   // Merges `added` into the holder's record.
   void add_record(const pb::LeaseRecord& added);
   void apply_release(std::uint64_t holder_id, const pb::LeaseRelease& release);
@@ -55,6 +56,7 @@ class LeaseRecords {
   std::optional<absl::btree_set<InodeId>> changed_inode_ids;
 
  private:
+  bool load_record(std::string_view key, std::string_view value);
   void index_record(const pb::LeaseRecord& record);
 
   Store& store_;

@@ -41,6 +41,7 @@ Status SetState::load() {
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
   SHOAL_TRY(pins.load());
   SHOAL_TRY(evicted_clients.load());
+  SHOAL_TRY(lease_records.load_proxy_clients());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
   return load_slot_records();
@@ -50,7 +51,7 @@ Status SetState::load_slot_records() {
   owned_slots_ = slot_map_.group_by_owner(kAllSlots)[set_id_];
   SHOAL_TRY(transactions.load(owned_slots_));
   SHOAL_TRY(leases.load(owned_slots_));
-  SHOAL_TRY(lease_records.load(owned_slots_));
+  SHOAL_TRY(lease_records.load_slot_records(owned_slots_));
   widening_directories.clear();
   has_new_widenings = true;
   return scan_owned_records(
