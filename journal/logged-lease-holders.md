@@ -43,15 +43,19 @@ tell a file that a cut-off mount has just opened from one that nobody has opened
 
 ## Measurements
 
-`shoal bench mixed --large-file-size 4MiB --clients 128 --depth 5` on 12 servers and 8 mounts of one machine with 32 cores, whose load average was 8 to 90.
+`shoal bench mixed --large-file-size 4MiB --clients 128 --depth 5` on 12 servers and 8 mounts of one machine with 32 cores, whose load average was 8 to 150.
 
 | Longest stall, ms | Before | After |
 |---|---|---|
-| `SIGKILL` of a leader | 1,433 | 346, 419, 513, 563 |
+| `SIGKILL` of a leader, alternating runs | 1,329, 1,546, 1,671 | 507, 545, 653 |
+| The same, other runs | 1,433 | 346, 419, 513, 563, 620, 658, 760 |
 | `SIGSTOP` | 1,836 | 822 |
 | `SIGTERM` | 1,159 | 281 |
 | Growth | 994 | 227 |
-| No event | | 231 |
+| No injected event | 1,078 | 231 |
+
+The targets of 0.3 s after a kill and 0.6 s for a silent leader are missed. The longest stall is usually a publish, which consists of several calls, and it grows with the load.
+Two runs had an `rmdir` of 0.51 s, one of them on an idle machine. Its cause is unknown. The alternating runs had 1,593 to 2,551 operations a second, against 2,050 to 2,598 before.
 
 In the simulator, 100 unchanged open files cost one renewal a second. The unlink of a shared file returns 0.13 to 0.16 s after its leader's kill.
 Counting distinct readers alone, in a prototype, removed the wait for proxies and left stalls of 1.2 to 1.9 s. The watch records were not timed alone.
