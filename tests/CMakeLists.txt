@@ -20,6 +20,15 @@ foreach(directory ${unit_directories})
                        PROPERTIES LABELS unit-${module})
 endforeach()
 
+# The transport's tests again, on socket threads. The excluded ones require that both peers run on one thread: their
+# reads have exact bounds, or their timeout is shorter than a thread's wait for a core.
+set(single_thread_tests *SuggestsAnotherWireVersion:*WhileRequestsAreUnanswered:*MistakenForSilence:*.SilentConnection*)
+foreach(usage 0 0.5)
+  gtest_discover_tests(rpc_unit_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_SUFFIX /min_core_usage=${usage}
+                       TEST_FILTER "TcpTransportTest.*:CredentialChangeTest.*-${single_thread_tests}"
+                       PROPERTIES LABELS unit-rpc ENVIRONMENT SHOAL_TEST_MIN_CORE_USAGE=${usage})
+endforeach()
+
 # A sanitizer's runtime must be the first library that is loaded.
 if(NOT SHOAL_SANITIZER)
   add_test(NAME WakeupTimerFiresUnderLibfaketime

@@ -1,10 +1,9 @@
 #include "rpc/connection.h"
 
 #include <algorithm>
-#include <array>
-#include <cerrno>
 
 #include "rpc/message_codec.h"
+#include "rpc/socket_thread.h"
 
 namespace shoal {
 namespace {
@@ -23,15 +22,6 @@ Frame make_notice_frame(const pb::CredentialNotice& notice, std::uint64_t call_i
   return {FrameKind::kOneWay, Service::kCredentialNotice, call_id, encode_message(notice)};
 }
 
-// A peer refuses another wire version by closing the connection.
-Error make_closure_error(bool is_before_first_frame) {
-  if (!is_before_first_frame) return {ErrorCode::kUnavailable, "connection closed by the peer"};
-  return make_error(ErrorCode::kUnavailable,
-                    "connection closed by the peer before its first message: it has stopped, or its release "
-                    "does not use wire version {}",
-                    kWireVersion);
-}
-
 }  // namespace
 
 struct Connection::HandshakeStep {
@@ -43,7 +33,7 @@ struct Connection::HandshakeStep {
 void Connection::connect(const SocketAddress& address) {
   Result<FileDescriptor> socket = start_connect(address);
   if (!socket) return fail(socket.error());
-  socket_ = *std::move(socket);
+  stream_.socket = *std::move(socket);
   watch_socket();
   watch_->set_read_enabled(false);
   watch_->wait_writable([this] { shared_from_this()->finish_connect(); });
@@ -51,19 +41,24 @@ void Connection::connect(const SocketAddress& address) {
 }
 
 void Connection::accept(FileDescriptor socket) {
-  socket_ = std::move(socket);
+  stream_.socket = std::move(socket);
   wait_for_handshake();
 }
 
 void Connection::admit_handshake() {
-  session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kAccepting);
+  stream_.session = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kAccepting);
   watch_->set_read_enabled(true);
 }
 
-void Connection::send_frame(const Frame& frame) {
+void Connection::send_frame(Frame frame) {
   if (is_closed()) return;
+  if (is_offloaded()) {
+    offload_.unsent_size += get_encoded_size(frame);
+    if (offload_.is_detaching) return offload_.pending_frames.push_back(std::move(frame));
+    return offload_.thread->add_command({&stream_, std::move(frame)});
+  }
   if (held_frames_) return held_frames_->append_frame(frame);
-  send_queue_.append_frame(frame);
+  stream_.send_queue.append_frame(frame);
   if (is_established()) schedule_flush();
 }
 
@@ -71,7 +66,9 @@ void Connection::send_notice(const pb::CredentialNotice& notice) { send_frame(ma
 
 void Connection::set_read_enabled(bool enabled) {
   is_read_enabled_ = enabled;
-  watch_->set_read_enabled(enabled && !is_read_postponed_);
+  if (!is_offloaded()) return watch_->set_read_enabled(enabled && !is_read_postponed_);
+  if (!offload_.is_detaching)
+    offload_.thread->add_command({&stream_, SocketCommand::SetReadEnabled{enabled}});
 }
 
 void Connection::close() {
@@ -80,10 +77,14 @@ void Connection::close() {
   observer_ = nullptr;
   setup_timer_.cancel();
   watch_.reset();
-  socket_ = {};
-  session_.reset();
   held_frames_.reset();
-  send_queue_ = {};
+  if (is_offloaded()) return request_detach();
+  close_stream();
+}
+
+void Connection::close_stream() {
+  if (std::exchange(has_final_notice_, false)) static_cast<void>(stream_.send_batch(context_.io_buffers));
+  stream_.close();
 }
 
 void Connection::fail(const Error& error) {
@@ -97,7 +98,8 @@ void Connection::fail(const Error& error) {
 
 void Connection::watch_socket() {
   watch_.reset();
-  watch_ = context_.loop.watch_descriptor(socket_.get(), [this] { shared_from_this()->handle_readable(); });
+  watch_ =
+      context_.loop.watch_descriptor(stream_.socket.get(), [this] { shared_from_this()->handle_readable(); });
 }
 
 void Connection::start_setup_timer(Duration timeout, std::string_view operation) {
@@ -108,18 +110,18 @@ void Connection::start_setup_timer(Duration timeout, std::string_view operation)
 }
 
 void Connection::finish_connect() {
-  if (const Status status = get_connect_status(socket_); !status) return fail(status.error());
+  if (const Status status = get_connect_status(stream_.socket); !status) return fail(status.error());
   wait_for_handshake();
-  session_ = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
+  stream_.session = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
   is_list_pending_ = context_.receives_revocations();
-  if (context_.session_ticket) session_->offer_ticket(*context_.session_ticket);
+  if (context_.session_ticket) stream_.session->offer_ticket(*context_.session_ticket);
   start_handshake_step({});
 }
 
 void Connection::wait_for_handshake() {
   state_ = State::kHandshaking;
   // Keepalive frames cannot be sent yet, so the kernel's probes stand in for them.
-  set_silence_timeout(socket_, context_.options.silence_timeout);
+  set_silence_timeout(stream_.socket, context_.options.silence_timeout);
   // A new watch, because one that has waited for writability keeps waking the loop for it.
   watch_socket();
   start_setup_timer(context_.options.handshake_timeout, "TLS handshake");
@@ -129,7 +131,7 @@ void Connection::start_handshake_step(std::string_view input) {
   watch_->set_read_enabled(false);
   auto step = std::make_shared<HandshakeStep>(HandshakeStep{.input = std::string(input)});
   context_.handshake_pool.submit(
-      [step, session = session_] {
+      [step, session = stream_.session] {
         std::string_view remainder = step->input;
         step->is_complete = session->advance_handshake(remainder, step->output);
         step->input.erase(0, step->input.size() - remainder.size());
@@ -139,30 +141,33 @@ void Connection::start_handshake_step(std::string_view input) {
 
 void Connection::finish_handshake_step(HandshakeStep& step) {
   if (is_closed()) return;
-  const Status write_status = write_socket(unsent_ciphertext_ + step.output);
+  const Status write_status = stream_.write_handshake_output(step.output);
   if (!step.is_complete) return fail(step.is_complete.error());
   if (!write_status) return fail(write_status.error());
+  if (stream_.is_write_blocked()) flush_when_writable();
   watch_->set_read_enabled(true);
   if (!*step.is_complete) return observer_->handle_handshake_wait();
-  set_silence_timeout(socket_, kEstablishedSilenceTimeout);
+  set_silence_timeout(stream_.socket, kEstablishedSilenceTimeout);
   state_ = State::kEstablished;
   setup_timer_.cancel();
   context_.established_connections.insert(this);
   if (const Status status = check_peer_credential(); !status) {
-    SendQueue frames = std::exchange(send_queue_, {});
+    SendQueue frames = std::exchange(stream_.send_queue, {});
     if (!start_list_wait()) return refuse_peer(status.error());
     send_notice({});  // Requests the list.
     held_frames_ = std::make_unique<SendQueue>(std::move(frames));
   }
-  if (const std::optional<SessionTicket> ticket = session_->issue_ticket()) {
+  if (const std::optional<SessionTicket> ticket = stream_.session->issue_ticket()) {
     pb::CredentialNotice notice;
     notice.mutable_ticket()->set_identity(ticket->identity);
     notice.mutable_ticket()->set_key(ticket->key);
-    send_queue_.append_frame(make_notice_frame(notice));
+    stream_.send_queue.append_frame(make_notice_frame(notice));
   }
-  if (!send_queue_.empty()) schedule_flush();
+  if (!stream_.send_queue.empty()) schedule_flush();
   if (!held_frames_) observer_->handle_established(get_peer_credential().role);
-  if (const Status status = receive_ciphertext(step.input); !status) fail(status.error());
+  const Status status =
+      stream_.receive_ciphertext(step.input, std::bind_front(&Connection::handle_frame, this));
+  if (!status) fail(status.error());
 }
 
 Status Connection::check_peer_credential() {
@@ -186,7 +191,7 @@ void Connection::recheck_peer_credential() {
   const Status status = check_peer_credential();
   if (status || start_list_wait()) return;
   // Not kAccessDenied, because calls in flight may take effect.
-  if (!session_->is_accepting()) return fail({ErrorCode::kUnavailable, status.error().message});
+  if (!stream_.session->is_accepting()) return fail({ErrorCode::kUnavailable, status.error().message});
   is_peer_refused_ = true;
   setup_timer_.start(kRefusalDrainDuration,
                      [this, status] { shared_from_this()->refuse_peer(status.error()); });
@@ -204,14 +209,14 @@ void Connection::finish_list_wait() {
   if (!std::exchange(is_list_pending_, false)) return;
   if (!held_frames_) return recheck_peer_credential();
   if (const Status status = check_peer_credential(); !status) return refuse_peer(status.error());
-  send_queue_ = std::move(*std::exchange(held_frames_, nullptr));
+  stream_.send_queue = std::move(*std::exchange(held_frames_, nullptr));
   schedule_flush();
   observer_->handle_established(get_peer_credential().role);
 }
 
 // A TLS alert could not name the credential or the reason.
 void Connection::refuse_peer(const Error& reason) {
-  if (!session_->is_accepting())
+  if (!stream_.session->is_accepting())
     return fail(make_error(reason.code, "refused the server: {}", reason.message));
   pb::CredentialNotice notice;
   notice.set_refusal(reason.message);
@@ -219,14 +224,13 @@ void Connection::refuse_peer(const Error& reason) {
 }
 
 void Connection::fail_with_notice(const Error& error, const pb::CredentialNotice& notice) {
-  send_queue_.append_frame(make_notice_frame(notice, max_request_call_id_));
-  if (std::string ciphertext = unsent_ciphertext_; encrypt_batch(ciphertext))
-    static_cast<void>(write_socket(ciphertext));
+  send_frame(make_notice_frame(notice, max_request_call_id_));
+  has_final_notice_ = is_established();
   fail(error);
 }
 
 void Connection::store_ticket(std::string identity, std::string key) {
-  if (session_->get_context() == context_.tls_context && !held_frames_)
+  if (stream_.session->get_context() == context_.tls_context && !held_frames_)
     context_.session_ticket = {std::move(identity), std::move(key), get_peer_credential()};
 }
 
@@ -246,6 +250,7 @@ void Connection::send_revocations(const pb::RevocationList& changes) {
 }
 
 void Connection::handle_readable() {
+  if (try_offload_stream()) return;
   if (!is_io_time_limited_ || context_.read_scheduler.may_run_operation()) return read_socket();
   is_read_postponed_ = true;
   watch_->set_read_enabled(false);
@@ -259,45 +264,30 @@ void Connection::run_postponed_read() {
 }
 
 void Connection::read_socket() {
-  if (!session_) {
+  if (!stream_.session) {
     watch_->set_read_enabled(false);
     return observer_->handle_handshake_request();
   }
-  const std::size_t capacity = is_established() ? kIoBatchSize : kMaxTlsRecordSize;
-  const ssize_t size = ::recv(socket_.get(), context_.receive_buffer.get(), capacity, 0);
-  if (size < 0 && errno == EAGAIN) return;
-  if (size < 0) return fail(make_socket_error(errno, "receive"));
-  if (size == 0) return fail(make_closure_error(is_established() && !has_received_frame_));
-  const std::string_view ciphertext(context_.receive_buffer.get(), size);
-  if (!is_established()) return start_handshake_step(ciphertext);
-  if (const Status status = receive_ciphertext(ciphertext); !status) return fail(status.error());
-  if (!is_closed()) observer_->handle_bytes_received();
+  if (!is_established()) {
+    const auto input = stream_.read_handshake_input({context_.io_buffers.input.get(), kMaxTlsRecordSize});
+    if (!input) return fail(input.error());
+    if (!input->empty()) start_handshake_step(*input);
+    return;
+  }
+  const Result<std::size_t> size =
+      stream_.receive_batch(context_.io_buffers, std::bind_front(&Connection::handle_frame, this));
+  if (!size) return fail(size.error());
+  if (*size > 0 && !is_closed()) observer_->handle_bytes_received();
 }
 
-Status Connection::receive_ciphertext(std::string_view ciphertext) {
-  std::array<char, kMaxTlsRecordSize> buffer;  // NOLINT(cppcoreguidelines-pro-type-member-init): output only.
-  while (!ciphertext.empty() && !is_closed()) {
-    SHOAL_ASSIGN(const std::string_view plaintext, session_->decrypt_record(ciphertext, buffer));
-    SHOAL_TRY(receive_plaintext(plaintext));
+void Connection::handle_frame(Frame frame) {
+  if (is_peer_refused_) return;
+  if (is_list_pending_ && (frame.kind != FrameKind::kOneWay || frame.service != Service::kCredentialNotice)) {
+    finish_list_wait();
+    if (is_closed()) return;
   }
-  return {};
-}
-
-Status Connection::receive_plaintext(std::string_view plaintext) {
-  while (!plaintext.empty() && !is_closed() && !is_peer_refused_) {
-    SHOAL_ASSIGN(std::optional<Frame> frame, parser_.parse_frame(plaintext));
-    if (!frame) continue;
-    has_received_frame_ = true;
-    if (is_list_pending_ &&
-        (frame->kind != FrameKind::kOneWay || frame->service != Service::kCredentialNotice)) {
-      finish_list_wait();
-      if (is_closed()) break;
-    }
-    if (frame->kind == FrameKind::kRequest)
-      max_request_call_id_ = std::max(max_request_call_id_, frame->call_id);
-    observer_->handle_frame(*std::move(frame));
-  }
-  return {};
+  if (frame.kind == FrameKind::kRequest) max_request_call_id_ = std::max(max_request_call_id_, frame.call_id);
+  observer_->handle_frame(std::move(frame));
 }
 
 void Connection::schedule_flush() {
@@ -306,45 +296,73 @@ void Connection::schedule_flush() {
 }
 
 void Connection::flush_or_postpone() {
+  if (try_offload_stream()) return;
   if (is_closed() || !is_io_time_limited_ || context_.write_scheduler.may_run_operation()) return flush();
   context_.write_scheduler.postpone_operation([self = shared_from_this()] { self->flush(); });
 }
 
 void Connection::flush() {
   is_flush_scheduled_ = false;
-  if (is_closed()) return;
-  std::string& ciphertext = context_.send_buffer;
-  ciphertext = unsent_ciphertext_;
-  Status status = encrypt_batch(ciphertext);
-  if (status) status = write_socket(ciphertext);
+  if (is_closed() || is_offloaded()) return;
+  const Status status =
+      is_established() ? stream_.send_batch(context_.io_buffers) : stream_.write_handshake_output({});
   if (!status) {
     if (is_established()) read_socket();  // The peer may have sent an alert or replies before it closed.
     return fail(status.error());
   }
+  if (stream_.is_write_blocked()) flush_when_writable();
   if (!is_established()) return;
-  if (!send_queue_.empty()) schedule_flush();
+  if (!stream_.send_queue.empty()) schedule_flush();
   observer_->handle_bytes_sent();
 }
 
-Status Connection::encrypt_batch(std::string& ciphertext) {
-  while (is_established() && !send_queue_.empty() && ciphertext.size() < kIoBatchSize) {
-    const std::string_view plaintext = send_queue_.get_front().substr(0, 4 * kMaxTlsRecordSize);
-    SHOAL_TRY(session_->encrypt(plaintext, ciphertext));
-    send_queue_.remove_front(plaintext.size());
-  }
-  return {};
-}
-
-// Replaces unsent_ciphertext_ with the part of `ciphertext` that the socket does not take.
-Status Connection::write_socket(std::string_view ciphertext) {
-  if (ciphertext.empty()) return {};
-  const ssize_t size = ::send(socket_.get(), ciphertext.data(), ciphertext.size(), MSG_NOSIGNAL);
-  if (size < 0 && errno != EAGAIN) return make_socket_error(errno, "send");
-  std::string(ciphertext.substr(std::max<ssize_t>(size, 0))).swap(unsent_ciphertext_);
-  if (unsent_ciphertext_.empty()) return {};
+void Connection::flush_when_writable() {
   is_flush_scheduled_ = true;
   watch_->wait_writable([this] { shared_from_this()->flush(); });
-  return {};
+}
+
+bool Connection::try_offload_stream() {
+  if (is_offloaded()) return true;
+  if (!is_established() || held_frames_ || is_read_postponed_) return false;
+  SocketThread* const thread = context_.socket_threads.select_thread(/*is_client=*/is_io_time_limited_);
+  if (thread == nullptr) return false;
+  watch_.reset();
+  offload_ = {.thread = thread,
+              .unsent_size = stream_.get_unsent_size(),
+              .is_receiving_message = stream_.is_receiving_message()};
+  thread->attach_stream(stream_, shared_from_this());
+  set_read_enabled(is_read_enabled_);
+  return true;
+}
+
+void Connection::request_detach() {
+  if (!std::exchange(offload_.is_detaching, true))
+    offload_.thread->add_command({&stream_, SocketCommand::Detach()});
+}
+
+void Connection::finish_detach() {
+  for (const Frame& frame : offload_.pending_frames) stream_.send_queue.append_frame(frame);
+  offload_ = {};
+  if (is_closed()) return close_stream();
+  watch_socket();
+  watch_->set_read_enabled(is_read_enabled_);
+  is_flush_scheduled_ = false;
+  if (stream_.get_unsent_size() > 0) schedule_flush();
+}
+
+void Connection::handle_socket_event(SocketEvent& event) {
+  if (std::holds_alternative<SocketEvent::Detached>(event.content)) return finish_detach();
+  if (is_closed()) return;
+  const std::shared_ptr<Connection> self = shared_from_this();
+  if (auto* frame = std::get_if<Frame>(&event.content)) return handle_frame(std::move(*frame));
+  if (const auto* error = std::get_if<Error>(&event.content)) return fail(*error);
+  if (!context_.socket_threads.is_active()) request_detach();
+  if (const auto* sent = std::get_if<SocketEvent::BytesSent>(&event.content)) {
+    offload_.unsent_size += sent->unsent_size_change;
+    return observer_->handle_bytes_sent();
+  }
+  offload_.is_receiving_message = std::get<SocketEvent::BytesReceived>(event.content).is_receiving_message;
+  observer_->handle_bytes_received();
 }
 
 }  // namespace shoal

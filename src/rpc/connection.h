@@ -1,16 +1,15 @@
 // Frames over one TLS connection. Frames that are sent in one loop iteration leave in one system call, and
-// frames that are sent before the handshake has finished wait for it.
+// frames that are sent before the handshake has finished wait for it. While the loop is saturated, a socket
+// thread does the I/O of an established connection. The observer always runs on the loop.
 // Lifetime: owned through shared_ptr, since queued callbacks refer to it. The observer calls close() before
 // it is destroyed.
 #pragma once
 
 #include <memory>
 #include <string>
+#include <vector>
 
-#include "rpc/frame_parser.h"
-#include "rpc/send_queue.h"
-#include "rpc/socket.h"
-#include "rpc/tls_session.h"
+#include "rpc/socket_poller.h"
 #include "rpc/transport_context.h"
 
 namespace shoal {
@@ -33,7 +32,7 @@ class ConnectionObserver {
   virtual void handle_failure(const Error& error) = 0;
 };
 
-class Connection : public std::enable_shared_from_this<Connection> {
+class Connection final : public std::enable_shared_from_this<Connection>, public SocketEventHandler {
  public:
   Connection(TransportContext& context, ConnectionObserver& observer)
       : context_(context), observer_(&observer), setup_timer_(context.loop) {}
@@ -45,7 +44,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void admit_handshake();
 
   // The message must be within the limits. Never calls the observer.
-  void send_frame(const Frame& frame);
+  void send_frame(Frame frame);
   void send_notice(const pb::CredentialNotice& notice);
   // Requires an established connection.
   void set_read_enabled(bool enabled);
@@ -74,20 +73,32 @@ class Connection : public std::enable_shared_from_this<Connection> {
   [[nodiscard]] bool is_closed() const { return state_ == State::kClosed; }
   // Requires an established connection.
   [[nodiscard]] const CredentialIdentity& get_peer_credential() const {
-    return session_->get_peer_credential();
+    return stream_.session->get_peer_credential();
   }
   [[nodiscard]] std::size_t get_unsent_size() const {
-    return send_queue_.size() + (held_frames_ ? held_frames_->size() : 0) + unsent_ciphertext_.size();
+    if (is_offloaded()) return offload_.unsent_size;
+    return stream_.get_unsent_size() + (held_frames_ ? held_frames_->size() : 0);
   }
-  [[nodiscard]] bool is_receiving_message() const { return parser_.is_within_message(); }
+  [[nodiscard]] bool is_receiving_message() const {
+    return is_offloaded() ? offload_.is_receiving_message : stream_.is_receiving_message();
+  }
   // True while a message is partly received, or more than a TLS record is on its way to the peer.
   [[nodiscard]] bool is_transferring() const {
-    return is_receiving_message() || get_unacknowledged_size(socket_) > kMaxTlsRecordSize;
+    return is_receiving_message() || get_unacknowledged_size(stream_.socket) > kMaxTlsRecordSize;
   }
 
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };
   struct HandshakeStep;
+
+  // The loop's view of `stream_` while a socket thread uses it.
+  struct Offload {
+    SocketThread* thread = nullptr;
+    std::size_t unsent_size = 0;
+    bool is_receiving_message = false;
+    bool is_detaching = false;
+    std::vector<Frame> pending_frames;  // Those that were sent while is_detaching.
+  };
 
   void watch_socket();
   void start_setup_timer(Duration timeout, std::string_view operation);
@@ -106,34 +117,37 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void handle_readable();
   void run_postponed_read();
   void read_socket();
-  Status receive_ciphertext(std::string_view ciphertext);
-  Status receive_plaintext(std::string_view plaintext);
+  void handle_frame(Frame frame);
 
   void schedule_flush();
   void flush_or_postpone();
   void flush();
-  Status encrypt_batch(std::string& ciphertext);
-  Status write_socket(std::string_view ciphertext);
+  void flush_when_writable();
+  void close_stream();
+
+  [[nodiscard]] bool is_offloaded() const { return offload_.thread != nullptr; }
+  // Moves `stream_` to a socket thread if the pool offers one. Returns is_offloaded().
+  bool try_offload_stream();
+  void request_detach();
+  void finish_detach();
+  void handle_socket_event(SocketEvent& event) override;
 
   TransportContext& context_;
   ConnectionObserver* observer_;
   State state_ = State::kConnecting;
   bool is_flush_scheduled_ = false;  // Deferred, or waiting until the socket is writable.
-  bool has_received_frame_ = false;
+  bool has_final_notice_ = false;
   bool is_peer_refused_ = false;
   bool is_list_pending_ = false;           // The server's revocation list may still precede its first reply.
   std::uint64_t max_request_call_id_ = 0;  // Of the requests that the observer has received.
   bool is_read_enabled_ = true;
   bool is_io_time_limited_ = false;
   bool is_read_postponed_ = false;
-  FileDescriptor socket_;
-  std::unique_ptr<DescriptorWatch> watch_;
+  Offload offload_;
+  std::unique_ptr<DescriptorWatch> watch_;  // Null while is_offloaded().
   Timer setup_timer_;
-  std::shared_ptr<TlsSession> session_;  // A handshake step has exclusive use of it while it runs.
-  FrameParser parser_;
-  SendQueue send_queue_;
   std::unique_ptr<SendQueue> held_frames_;  // Set while a new connection waits for that list.
-  std::string unsent_ciphertext_;
+  FrameStream stream_;
 };
 
 }  // namespace shoal

@@ -13,6 +13,11 @@ std::size_t get_message_size(const Message& message) {
   return message.body.size() + get_payload_size(message);
 }
 
+std::size_t get_encoded_size(const Frame& frame) {
+  return kFrameHeaderSize + frame.message.payloads.size() * kPayloadSizeWidth +
+         get_message_size(frame.message);
+}
+
 Status check_message_limits(std::uint64_t message_size, std::uint64_t payload_count) {
   if (message_size <= kMaxMessageSize && payload_count <= kMaxPayloadCount) return {};
   return make_error(ErrorCode::kInvalidArgument,

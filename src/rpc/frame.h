@@ -41,6 +41,8 @@ Frame make_signal_frame(const AdmissionSignal& signal);
 
 // Returns the size of the body and all payloads.
 std::size_t get_message_size(const Message& message);
+// Returns the size of `frame` on the wire, before encryption.
+std::size_t get_encoded_size(const Frame& frame);
 // Fails with kInvalidArgument if a value exceeds kMaxMessageSize or kMaxPayloadCount.
 Status check_message_limits(std::uint64_t message_size, std::uint64_t payload_count);
 Status check_message_limits(const Message& message);

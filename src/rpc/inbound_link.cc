@@ -169,7 +169,7 @@ void InboundLink::send_response(Frame frame, std::size_t request_cost) {
     frame.kind = FrameKind::kNoResponse;
     frame.message = {};
   }
-  connection_->send_frame(frame);
+  connection_->send_frame(std::move(frame));
 }
 
 bool InboundLink::is_within_limits(const Message& message) {

@@ -16,6 +16,15 @@ namespace shoal {
 
 class RevocationList;
 
+struct SocketThreadOptions {
+  // The most threads for the connections of clients, and as many for those of servers. 0: the loop does all
+  // I/O.
+  std::size_t thread_count = 0;
+  // The threads take over once the loop uses this share of a core during a `sample_interval`.
+  double min_core_usage = 0.85;
+  Duration sample_interval = 100ms;
+};
+
 struct TcpTransportOptions {
   // A connection that owes a reply is probed at this interval, and less often while it answers the probes.
   Duration keepalive_interval = 500ms;
@@ -46,6 +55,7 @@ struct TcpTransportOptions {
   Duration credential_poll_interval = 2s;
   // Unless this side is a server, it refuses the servers that other servers report as revoked.
   bool receives_revocations = true;
+  SocketThreadOptions socket_threads;
 };
 
 class TcpTransport final : public Transport {

@@ -10,16 +10,15 @@
 #include <string>
 
 #include "base/runtime/worker_pool.h"
+#include "rpc/frame_stream.h"
 #include "rpc/io_scheduler.h"
 #include "rpc/received_revocations.h"
+#include "rpc/socket_thread_pool.h"
 #include "rpc/tcp_transport.h"
 
 namespace shoal {
 
 class Connection;
-
-// The most that one connection reads or writes before the loop serves the others.
-constexpr std::size_t kIoBatchSize = 256 * kKiB;
 
 struct TransportContext {
   // Passes `message` to the handler of `service`. Without one, `responder` is destroyed uncalled.
@@ -52,12 +51,10 @@ struct TransportContext {
   absl::flat_hash_set<Connection*> established_connections;
   MonotonicTime next_heartbeat_reconnect_time;
 
-  // Scratch space for ciphertext, which a connection uses only during one callback.
-  const std::unique_ptr<char[]> receive_buffer = std::make_unique_for_overwrite<char[]>(kIoBatchSize);
-  std::string send_buffer;
-
+  IoBuffers io_buffers;
   IoScheduler read_scheduler{loop};
   IoScheduler write_scheduler{loop};
+  SocketThreadPool socket_threads{loop, options.socket_threads, read_scheduler};
 
   WorkerPool handshake_pool{loop, "tls-handshake", options.handshake_thread_count, 1s};
   WorkerPool resolver_pool{loop, "resolver", 4, 1s};

@@ -1,4 +1,5 @@
 // `shoal server` and `shoal config-server`: one node in the foreground, until SIGTERM or SIGINT.
+#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include "base/common/escape.h"
@@ -59,6 +60,15 @@ int get_startup_exit_code(ErrorCode code) {
   std::_Exit(is_conflict ? kUsageExitCode : kFailureExitCode);
 }
 
+// With three threads for clients, the event loop is the limit again (journal/socket-threads.md).
+std::size_t get_socket_thread_count() {
+  constexpr std::size_t kMaxThreadCount = 3;
+  cpu_set_t cpus;
+  // It fails on a machine with more CPUs than `cpus` can hold.
+  if (::sched_getaffinity(0, sizeof cpus, &cpus) < 0) return kMaxThreadCount;
+  return std::min<std::size_t>(CPU_COUNT(&cpus) / 2, kMaxThreadCount);
+}
+
 template <typename Server, typename Options>
 Status run_node(const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
@@ -85,7 +95,8 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.replica.host_memory = host_memory->get_words();
   options.authority = tls_context.get_authority_name();
   TcpTransport transport(loop, std::move(tls_context),
-                         {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget)});
+                         {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget),
+                          .socket_threads = {.thread_count = get_socket_thread_count()}});
   RevocationService revocations(transport, *disk, settings.advertise);
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 

@@ -2,6 +2,7 @@
 // the messages of Service::kNode for the test to answer.
 #pragma once
 
+#include <cstdlib>
 #include <memory>
 #include <vector>
 
@@ -31,6 +32,15 @@ class TcpTransportTest : public ::testing::Test {
     start_client();
   }
 
+  // SHOAL_TEST_MIN_CORE_USAGE enables socket threads. With 0 they do all I/O after the handshake, and with a
+  // higher value the connections move between them and the loop many times a second.
+  static TcpTransportOptions apply_environment(TcpTransportOptions options) {
+    if (const char* const usage = std::getenv("SHOAL_TEST_MIN_CORE_USAGE"))
+      options.socket_threads = {
+          .thread_count = 2, .min_core_usage = std::stod(usage), .sample_interval = 200us};
+    return options;
+  }
+
   void start_server(TcpTransportOptions options = kOptions) {
     start_server(authority_.issue_context(Role::kServer), options);
   }
@@ -38,7 +48,7 @@ class TcpTransportTest : public ::testing::Test {
   // A restarted server keeps its address.
   void start_server(TlsContext context, TcpTransportOptions options = kOptions) {
     server_.reset();
-    server_ = std::make_unique<TcpTransport>(loop_, std::move(context), options);
+    server_ = std::make_unique<TcpTransport>(loop_, std::move(context), apply_environment(options));
     address_ = *server_->listen(address_);
     server_->set_handler(Service::kSet, [](const Peer&, Message request, Responder responder) {
       responder(std::move(request));
@@ -47,7 +57,8 @@ class TcpTransportTest : public ::testing::Test {
   }
 
   void start_client(TcpTransportOptions options = kOptions) {
-    client_ = std::make_unique<TcpTransport>(loop_, authority_.issue_context(Role::kClient), options);
+    client_ = std::make_unique<TcpTransport>(loop_, authority_.issue_context(Role::kClient),
+                                             apply_environment(options));
   }
 
   Handler record_messages() {
