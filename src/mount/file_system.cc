@@ -45,7 +45,8 @@ FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Wa
       options_(options),
       own_request_clock_(loop),
       permissions_(loop, kernel, own_request_clock_, nodes_, replies_),
-      mover_(loop, client, kernel, own_request_clock_, nodes_, replies_),
+      directory_attributes_(loop, client, kernel, watchdog, nodes_, options.caches_directory_attributes),
+      mover_(loop, client, kernel, own_request_clock_, nodes_, replies_, dentries_, directory_attributes_),
       files_({loop, kernel, watchdog}, client),
       read_buffers_(loop, kernel),
       create_conflicts_(loop),
@@ -58,6 +59,8 @@ void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   files_.forget_inode(node_id);
   accesses_.forget_node(node_id);
   mover_.forget_node(node_id);
+  dentries_.forget_node(node_id);
+  directory_attributes_.forget_node(node_id);
 }
 
 Task<> FileSystem::revoke_writable_pages() {
@@ -83,6 +86,7 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
     lookup_history_.record_other_request({context.pid, context.uid});
   if (!flags.may_be_asynchronous) replies_.record_request(context.pid);
   if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
+  directory_attributes_.revoke_expired_grants();
   return {loop_, handle, make_caller(context, flags, options_.squashes_root), flags.is_repeated};
 }
 
@@ -102,7 +106,11 @@ void FileSystem::log_failure(const Request& request, const Error& error) {
 void FileSystem::finish_request(Request& request, const Status& status) {
   const int error_number = to_errno(status.code());
   if (error_number == EIO || error_number == ETIMEDOUT) log_failure(request, status.error());
-  if (error_number == ESTALE) mover_.record_stale_reply(request.get_thread_id());
+  if (error_number == ESTALE) {
+    mover_.record_stale_reply(request.get_thread_id());
+    // The repeated call must send a GETATTR before it takes a lock.
+    directory_attributes_.revoke_all_grants();
+  }
   request.send_reply(fuse_reply_err, error_number);
   operation_finished_.notify_all();
 }
@@ -140,8 +148,16 @@ fuse_entry_param FileSystem::make_entry(NodeId node_id, const Attributes& attrib
           .entry_timeout = 0};
 }
 
-void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes) {
-  const fuse_entry_param entry = make_entry(node_id, attributes);
+bool FileSystem::allows_kernel_cache(NodeId directory) {
+  const NodeState* node = nodes_.find_state(directory);
+  return node != nullptr && node->has_installed_permissions && !node->is_temporary &&
+         !options_.squashes_root && !has_unmapped_group(node) && !mover_.has_moves() && !is_closing_;
+}
+
+void FileSystem::reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
+                             Duration entry_timeout) {
+  fuse_entry_param entry = make_entry(node_id, attributes);
+  entry.entry_timeout = std::chrono::duration<double>(entry_timeout).count();
   if (!request.send_reply(fuse_reply_entry, &entry)) forget_node(node_id, 1);
 }
 

@@ -1,7 +1,7 @@
 // The operations of a mount, one coroutine for each kind of kernel request, on one event loop.
 //
-// Entry and attribute timeouts are 0, so the kernel resolves no name without a request. cached_file.h keeps
-// its page cache coherent. The kernel checks permissions.
+// Only directories get timeouts; see dentry_cache.h and directory_attribute_cache.h. cached_file.h keeps the
+// page cache coherent. The kernel checks permissions.
 // An operation that has sent no reply of its own is answered with the errno of its Status, or with success.
 // The definitions are in the *_operations.cc files.
 #pragma once
@@ -42,6 +42,7 @@ struct FileSystemOptions {
   // their reads and unaligned writes are then not atomic. Turn it on for shared mappings before Linux 6.6
   // (journal/page-cache.md).
   bool uses_page_cache = false;
+  bool caches_directory_attributes = false;  // See MountOptions.
   AccessTimeOptions access_times;
 };
 
@@ -82,7 +83,8 @@ class FileSystem {
   // Inodes.
   Task<Status> check_and_get_attributes(Request& request, NodeId node_id);
   // A GETATTR with a handle precedes no permission check, and its caller can hold the inode's lock.
-  Task<Status> get_attributes(Request& request, NodeId node_id, bool has_handle = false);
+  Task<Status> get_attributes(Request& request, NodeId node_id, bool has_handle = false,
+                              bool allows_timeout = false);
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
@@ -166,6 +168,8 @@ class FileSystem {
   Task<Status> check_unmapped_member(const Request& request, Attributes inode,
                                      std::optional<SystemCall> call);
   Task<Result<posix::Name>> make_name(NodeLocation location);
+  // Returns the node that the kernel has locked and checked at the source of a rename or rmdir, if known.
+  std::optional<NodeId> take_source_node(const Request& request, const NodeLocation& location);
   // For a removal or replacement. `found_node` is what the caller's lookup returned, if that is known.
   Task<Result<posix::Name>> make_checked_name(const Request& request, NodeLocation location,
                                               std::optional<NodeId> found_node);
@@ -197,7 +201,12 @@ class FileSystem {
   Duration get_installation_timeout(const Request& request, NodeId node_id);
   // Counts a lookup of an inode that the caller has just created, and returns its node.
   NodeId add_new_node(const NodeLocation& location, const Attributes& attributes);
-  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes);
+  void reply_entry(Request& request, NodeId node_id, const Attributes& attributes,
+                   Duration entry_timeout = 0s);
+  // False if the mount must see each lookup and permission check of the directory.
+  bool allows_kernel_cache(NodeId directory);
+  // For a GETATTR that may precede the use of a cached dentry in `directory`.
+  Task<> prepare_walk(const Request& request, NodeId directory);
   static fuse_entry_param make_entry(NodeId node_id, const Attributes& attributes);
 
   Task<Result<Attributes>> commit_creation(const Request& request, NodeLocation location, std::uint32_t mode,
@@ -238,6 +247,8 @@ class FileSystem {
   ReplyTracker replies_{loop_, kernel_, nodes_};
   PermissionInstaller permissions_;
   LinkCountGuard link_counts_{loop_, nodes_, permissions_, replies_};
+  DirectoryAttributeCache directory_attributes_;
+  DentryCache dentries_{loop_, client_, kernel_, nodes_, replies_, directory_attributes_};
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
   DirectoryTimeFetcher directory_times_{loop_, std::bind_front(&Client::complete_times, &client_)};

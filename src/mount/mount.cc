@@ -134,6 +134,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
       loop, client, kernel, watchdog,
       {.squashes_root = squashes_root,
        .uses_page_cache = options.uses_page_cache,
+       .caches_directory_attributes = options.caches_directory_attributes,
        .access_times = {.is_enabled = options.updates_access_times && !options.is_read_only,
                         .includes_directories = options.updates_directory_access_times}});
   Shutdown shutdown(loop, file_system);

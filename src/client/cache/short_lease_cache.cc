@@ -128,6 +128,7 @@ void ShortLeaseCache::drop_lease(ShortLeaseKey key) {
 }
 
 ShortLeaseCache::KeyHistory& ShortLeaseCache::record_event(ShortLeaseKey key) {
+  if (listener) listener(key);
   if (sequence_ - pruned_sequence_ >= kHistoryEventCount) {
     absl::erase_if(history_, [](const auto& item) { return item.second.pending_change_count == 0; });
     pruned_sequence_ = sequence_;
@@ -153,7 +154,7 @@ bool ShortLeaseCache::is_usable(ShortLeaseKey key, MonotonicTime expiry_time) co
   return history == history_.end() || history->second.pending_change_count == 0;
 }
 
-const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id) {
+const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id, MonotonicTime* expiry_time) {
   LeasedInode* leased = inodes_.find(inode_id);
   if (leased == nullptr || !is_usable(inode_id, leased->expiry_time)) return nullptr;
   const bool is_file = leased->name_key != 0;
@@ -161,6 +162,7 @@ const pb::Attributes* ShortLeaseCache::find_attributes(InodeId inode_id) {
     const LeasedName* name = names_.find(leased->name_key);
     if (name == nullptr || name->target.inode_id != inode_id) return nullptr;
   }
+  if (expiry_time != nullptr) *expiry_time = leased->expiry_time;
   return &leased->attributes;
 }
 

@@ -27,12 +27,15 @@ constexpr int kMaxWalkFailureCount = 100;
 }  // namespace
 
 DirectoryMover::DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                               NodeTable& nodes, ReplyTracker& replies)
+                               NodeTable& nodes, ReplyTracker& replies, DentryCache& dentries,
+                               DirectoryAttributeCache& attributes)
     : loop_(loop),
       client_(client),
       kernel_(kernel),
       clock_(clock),
       nodes_(nodes),
+      dentries_(dentries),
+      attributes_(attributes),
       scanner_(loop, kernel, nodes),
       replies_(replies),
       arbiter_(
@@ -87,6 +90,7 @@ Task<> DirectoryMover::handle_announcement(InodeId directory_id, Location destin
 }
 
 Task<> DirectoryMover::invalidate_entry(NodeId node_id) {
+  co_await dentries_.expire_node(node_id);
   const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
   if (!names) co_return;
   const NodeLocation location = nodes_.get_location(node_id);
@@ -475,6 +479,7 @@ Task<bool> DirectoryMover::move_directory(NodeId node_id, Duration timeout) {
 Task<> DirectoryMover::run_move(NodeId node_id, Duration delay) {
   const auto move = std::make_shared<Move>(loop_);
   moves_.emplace(node_id, move);
+  attributes_.revoke_all_grants();
   if (delay != 0s) co_await sleep_for(loop_, delay);
   // The scanner must see the mounts below the directory while their paths still resolve.
   co_await scanner_.scan_uses();
@@ -601,6 +606,7 @@ Task<> DirectoryMover::unhash_misplaced_entries(MovePlan plan, MonotonicTime fet
 Task<Status> DirectoryMover::apply_plan(MovePlan plan, RunningPlan& running, Move& move) {
   const MonotonicTime fetch_time = running.fetch_time;
   running.active_steps = plan;
+  co_await dentries_.expire_all_entries();
   for (const auto& [location, node_id] : plan) {
     co_await pending_moves_.yield_to_threads(node_id);
     const bool are_applied =

@@ -21,6 +21,7 @@
 #include "base/common/generation_cache.h"
 #include "client/client.h"
 #include "mount/dentries/bind_mount_handles.h"
+#include "mount/dentries/dentry_cache.h"
 #include "mount/dentries/directory_uses.h"
 #include "mount/dentries/pending_moves.h"
 #include "mount/dentries/rename_arbiter.h"
@@ -37,7 +38,8 @@ class DirectoryMover {
   static constexpr Duration kCheckPeriod = 15s;
 
   DirectoryMover(EventLoop& loop, Client& client, KernelCaller& kernel, OwnRequestClock& clock,
-                 NodeTable& nodes, ReplyTracker& replies);
+                 NodeTable& nodes, ReplyTracker& replies, DentryCache& dentries,
+                 DirectoryAttributeCache& attributes);
 
   void forget_node(NodeId node_id) { pending_moves_.forget_node(node_id); }
   RenameArbiter& get_arbiter() { return arbiter_; }
@@ -52,6 +54,8 @@ class DirectoryMover {
   // most two moves, however often the directory is renamed. For `timeout` and the result, see move_directory.
   Task<bool> follow_directory(NodeId node_id, InodeId parent_id, Duration timeout);
 
+  // Callers are paused at a GETATTR meanwhile, and own threads need their LOOKUPs, so nothing gets a timeout.
+  [[nodiscard]] bool has_moves() const { return !moves_.empty(); }
   // True if the directory or an ancestor is being moved.
   bool is_path_moving(NodeId node_id);
   // Compares the names of the directory and its ancestors with the servers, except those confirmed within
@@ -74,6 +78,7 @@ class DirectoryMover {
   Task<Result<NodeId>> add_directory(const NodeLocation& location, const Attributes& attributes,
                                      pid_t thread_id, MonotonicTime fetch_time);
   // Call it for the LOOKUP or RELEASE of a file, because a path or a descriptor can become a bind mount.
+  // Also for the GETATTR of a directory, whose dentry may be cached.
   void record_file_use() { may_have_new_uses_ = true; }
   // Returns the directory whose dentry the thread's current LOOKUP may be revalidating, or 0.
   NodeId find_revalidated_node(const NodeLocation& location, pid_t thread_id);
@@ -142,6 +147,8 @@ class DirectoryMover {
   KernelCaller& kernel_;
   OwnRequestClock& clock_;
   NodeTable& nodes_;
+  DentryCache& dentries_;
+  DirectoryAttributeCache& attributes_;
   DirectoryUseScanner scanner_;
   BindMountHandles bind_mounts_{client_, kernel_, nodes_};
   ReplyTracker& replies_;

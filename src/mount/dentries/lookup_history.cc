@@ -94,6 +94,11 @@ bool LookupHistory::is_renaming(CallingThread thread) {
   return state != nullptr && state->remaining_check_count != 0 && state->has_two_lookups;
 }
 
+bool LookupHistory::may_follow_destination(CallingThread thread) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state != nullptr && state->remaining_check_count != 0;
+}
+
 bool LookupHistory::may_hold_lock(CallingThread thread, NodeId directory) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && (state->previous_lookup_parent == directory || is_renaming(thread));

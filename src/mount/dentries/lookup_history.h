@@ -42,6 +42,8 @@ class LookupHistory {
   NodeId find_rename_source(CallingThread thread, const NodeLocation& location);
   // True if the thread is probably between the lookups and the request of a rename, and so holds its locks.
   bool is_renaming(CallingThread thread);
+  // True if the thread's last lookup is recent enough to be that of a rename's destination.
+  bool may_follow_destination(CallingThread thread);
   // True if is_renaming is, or if the thread's previous request was a lookup in `directory`, as it is when
   // the kernel has locked that directory to create or remove an entry.
   bool may_hold_lock(CallingThread thread, NodeId directory);

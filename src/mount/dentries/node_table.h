@@ -30,6 +30,10 @@ constexpr NodeId kAliasBit = NodeId{1} << (kSlotShift - 2);
 // A node of sentinel_inode.h. It has no state here.
 constexpr NodeId kSentinelBit = NodeId{1} << (kSlotShift - 4);
 
+constexpr bool is_directory_node(NodeId node_id) {
+  return node_id == kRootNodeId || (node_id & kDirectoryBit) != 0;
+}
+
 // A name in a directory node.
 struct NodeLocation {
   NodeId parent = 0;
@@ -74,6 +78,8 @@ struct NodeState {
   std::optional<std::uint64_t> creator_key;  // Only under root squash. See FileSystem::is_creator.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.
   bool may_have_invisible_mount = false;
+  // Such a process has sent a GETATTR for this directory, so the mount must see each lookup in it.
+  bool has_invisible_caller = false;
   // When the dentry of a directory was last known to have the right parent.
   MonotonicTime parent_confirmation_time;
   // The same for its name.

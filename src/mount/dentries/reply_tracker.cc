@@ -96,9 +96,8 @@ Task<> ReplyTracker::confirm_by_lock(std::shared_ptr<TrackedReply> reply) {
 }
 
 Task<bool> ReplyTracker::lock_node(NodeId node_id) {
-  const bool is_directory = node_id == kRootNodeId || (node_id & kDirectoryBit) != 0;
   const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
-  if (is_directory && !names) co_return false;
+  if (is_directory_node(node_id) && !names) co_return false;
   const std::function<int()> acquire_lock = [mount_point = kernel_.get_mount_point(), names, node_id,
                                              inode_id = nodes_.get_inode_id(node_id)] {
     const FileDescriptor node =

@@ -211,12 +211,14 @@ Task<std::optional<int>> KernelCaller::run_until_blocked(std::function<int()> fu
 }
 
 Task<bool> KernelCaller::lock_entry(std::uint64_t directory_id, std::string name) {
-  // Older kernels ignore FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
-  if (protocol_minor_ < 39) co_return false;
-  const std::function<int()> notify =
-      make_entry_invalidation(device_.get(), directory_id, std::move(name), FUSE_EXPIRE_ONLY);
-  const int error_number = co_await call_on_shared_thread(notify);
+  if (!can_expire_entries()) co_return false;
+  const int error_number = co_await expire_entry(directory_id, std::move(name));
   co_return error_number == 0;
+}
+
+Task<int> KernelCaller::expire_entry(std::uint64_t directory_id, std::string name) {
+  return call_on_shared_thread(
+      make_entry_invalidation(device_.get(), directory_id, std::move(name), FUSE_EXPIRE_ONLY));
 }
 
 Task<> KernelCaller::unhash_entry(std::uint64_t directory_id, std::string name) {

@@ -46,6 +46,8 @@ class KernelCaller {
   [[nodiscard]] bool permits_unanswered_writeback() const { return protocol_minor_ <= 42; }
   // See file_position_guard.h. Linux 6.12 has protocol 7.41.
   [[nodiscard]] bool advances_file_position() const { return protocol_minor_ <= 41; }
+  // Older kernels ignore FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
+  [[nodiscard]] bool can_expire_entries() const { return protocol_minor_ >= 39; }
   // False once the connection is aborted, or the mount has stopped reading requests.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_device() const { return device_.get(); }
@@ -77,6 +79,9 @@ class KernelCaller {
   // Returns true if `directory_id` has a dentry for `name`, and the directory's exclusive lock was taken
   // after this call began. It needs no path or permission, and keeps the dentry.
   Task<bool> lock_entry(std::uint64_t directory_id, std::string name);
+  // Ends the dentry's timeout under the directory's lock. Returns an errno, which is ENOENT if the kernel has
+  // no such dentry. Requires can_expire_entries.
+  Task<int> expire_entry(std::uint64_t directory_id, std::string name);
   // Removes the dentry from the tree, and detaches the mounts below it. Waits for the directory's lock.
   Task<> unhash_entry(std::uint64_t directory_id, std::string name);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.

@@ -5,6 +5,7 @@
 #include "mount/procfs/access_call.h"
 #include "mount/procfs/id_map.h"
 #include "mount/procfs/native_call.h"
+#include "mount/procfs/process_scan.h"
 
 namespace shoal {
 namespace {
@@ -58,13 +59,26 @@ Task<Status> FileSystem::check_squashed_call(const Request& request, NodeId node
   co_return to_inode_id(*target) == inode.inode_id ? status : Status();
 }
 
+Task<> FileSystem::prepare_walk(const Request& request, NodeId directory) {
+  const CallingThread thread = request.get_thread();
+  mover_.record_file_use();
+  if (NodeState* node = nodes_.find_state(directory);
+      node != nullptr && !has_visible_mounts(thread.thread_id, thread.uid))
+    node->has_invisible_caller = true;
+  if (lookup_history_.has_found_node(thread, directory) && !lookup_history_.is_renaming(thread) &&
+      allows_kernel_cache(directory) && dentries_.count_walk(directory, thread.thread_id))
+    co_await dentries_.fill_entry(directory);
+  co_await dentries_.verify_entries(directory, thread.thread_id);
+}
+
 Task<Status> FileSystem::check_and_get_attributes(Request& request, NodeId node_id) {
   if ((options_.squashes_root || has_unmapped_group(nodes_.find_state(node_id))) &&
       !is_own_request(request) && !is_creator(request, node_id)) {
     request.enable_abandonment();
     SHOAL_CO_TRY(co_await check_squashed_call(request, node_id));
   }
-  co_return co_await get_attributes(request, node_id);
+  if (is_directory_node(node_id) && !is_own_request(request)) co_await prepare_walk(request, node_id);
+  co_return co_await get_attributes(request, node_id, /*has_handle=*/false, /*allows_timeout=*/true);
 }
 
 }  // namespace shoal

@@ -76,6 +76,7 @@ Task<bool> FileSystem::update_directory_path(const Request& request, NodeId node
   const bool delays_installation =
       is_moving &&
       (!node->has_installed_permissions || node->sent_permissions != PermissionBits::extract(attributes));
+  if (!is_moving && dentries_.is_path_leased(node_id)) co_return false;
   // The caller's walk has just verified the path.
   if (!is_moving && lookup_history_.has_found_node(thread, node_id) &&
       loop_.now() - node->name_confirmation_time < kMaxWalkStepTime)
@@ -117,6 +118,7 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
     if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
       const NodeId parent = nodes_.get_location(node_id).parent;
       lookup_history_.record_removed_directory(request.get_thread(), parent);
+      directory_attributes_.record_removed_child(parent, node_id);
     }
     co_return attributes;
   };
@@ -131,9 +133,15 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   if (attributes.link_count == 0 || mover_.confirm_parent(node_id, attributes.parent_id))
     co_return attributes;
   const CallingThread thread = request.get_thread();
-  const bool is_renaming = lookup_history_.is_renaming(thread);
-  const bool follows_lookup = lookup_history_.may_hold_lock(thread, node_id);
+  bool is_renaming = lookup_history_.is_renaming(thread);
+  bool follows_lookup = lookup_history_.may_hold_lock(thread, node_id);
   const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, thread.thread_id, 1s);
+  // The kernel sends no LOOKUP for a cached directory that it renames or removes.
+  if (call && dentries_.has_entries()) {
+    is_renaming |=
+        is_rename(*call) && dentries_.has_entry(node_id) && lookup_history_.may_follow_destination(thread);
+    follows_lookup |= is_rename(*call) || call->removes_name();
+  }
   // The move can need any directory's lock, so only a caller that is known to hold none waits longer.
   Duration timeout = DirectoryMover::kMoveTimeout;
   if (call && !call->may_hold_directory_lock(follows_lookup))
@@ -142,7 +150,10 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   if (is_renaming && (!call || may_be_rename(*call))) timeout = kLockedWaitTimeout;
   const bool may_skip_move = is_renaming && call && is_rename(*call);
   const bool is_moved = co_await mover_.follow_directory(node_id, attributes.parent_id, timeout);
-  if (!is_moved && may_skip_move) lookup_history_.record_skipped_move(thread);
+  if (!is_moved && may_skip_move) {
+    co_await dentries_.expire_all_entries();
+    lookup_history_.record_skipped_move(thread);
+  }
   if (is_moved || may_skip_move) co_return co_await fetch_current();
   // The kernel releases its locks and resolves the paths again.
   lookup_history_.finish_rename(request.get_thread());

@@ -96,12 +96,16 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   const bool is_acl = is_access_acl || name == XATTR_NAME_POSIX_ACL_DEFAULT;
   if (!is_acl && has_unmapped_group(nodes_.find_state(node_id)))
     SHOAL_CO_TRY(map_missing_inode(co_await check_node_access(request.get_caller(), node_id, R_OK)));
+  const std::uint64_t grant_id = directory_attributes_.find_grant_id(node_id);
   Result<std::string> fetched =
       co_await posix::get_extended_attribute(client_, request.get_caller(), inode_id, std::move(name));
+  const std::size_t stored_size = fetched ? fetched->size() : 0;
   if (const NodeState* node = nodes_.find_state(node_id); is_access_acl && fetched && node != nullptr)
     fetched = co_await remove_unmapped_entries(loop_, request, node->sent_permissions.gid, *fetched);
   // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
-  if (is_acl) kernel_.invalidate_attributes(node_id);
+  const bool is_cacheable = grant_id != 0 && directory_attributes_.find_grant_id(node_id) == grant_id &&
+                            (!fetched || fetched->size() == stored_size);
+  if (is_acl && !is_cacheable) kernel_.invalidate_attributes(node_id);
   // A permission check reads the ACL of a removed directory or FIFO.
   if (fetched.code() == ErrorCode::kNotFound && nodes_.find_last_attributes(node_id))
     co_return ErrorCode::kNoAttribute;

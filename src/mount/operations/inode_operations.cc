@@ -12,9 +12,9 @@
 namespace shoal {
 namespace {
 
-bool reply_attributes(Request& request, const Attributes& attributes) {
+bool reply_attributes(Request& request, const Attributes& attributes, Duration timeout = 0s) {
   const struct stat status = to_stat(attributes);
-  return request.send_reply(fuse_reply_attr, &status, /*attr_timeout=*/0.0);
+  return request.send_reply(fuse_reply_attr, &status, std::chrono::duration<double>(timeout).count());
 }
 
 // After a failed asynchronous or O_DIRECT write, the kernel sends the request of an ftruncate to its own
@@ -51,7 +51,8 @@ bool has_writable_handle(FileTable& files, NodeId node_id) {
 
 // Sent for stat and before a permission check, and the request does not tell which.
 // The preceding lookup cannot replace the request: fstat after open(O_PATH) looks the same as one stat.
-Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool has_handle) {
+Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool has_handle,
+                                        bool allows_timeout) {
   const bool is_own = is_own_request(request);
   std::optional<Attributes> known =
       is_own && !permissions_.is_installing(node_id) ? nodes_.find_attributes(node_id) : std::nullopt;
@@ -102,7 +103,11 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
   const std::uint32_t link_count = link_counts_.get_applicable_count(node_id, sent.link_count);
   if (is_own) sent.link_count = link_count;
   if (sent.link_count != link_count) kernel_.invalidate_attributes(node_id);
-  reply_attributes(request, sent);
+  const bool is_cacheable = allows_timeout && directory_attributes_.is_enabled() && S_ISDIR(sent.mode) &&
+                            !sent.is_wide && !is_own && !request.is_answered() &&
+                            allows_kernel_cache(node_id) && mover_.has_parent(node_id, sent.parent_id) &&
+                            dentries_.are_entries_covered(node_id);
+  reply_attributes(request, sent, is_cacheable ? directory_attributes_.grant_timeout(node_id, sent) : 0s);
   co_return {};
 }
 

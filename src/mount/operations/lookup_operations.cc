@@ -2,6 +2,7 @@
 #include "mount/kernel/node_paths.h"
 #include "mount/procfs/native_call.h"
 #include "mount/procfs/process_scan.h"
+#include "mount/procfs/rename_call.h"
 
 namespace shoal {
 namespace {
@@ -45,10 +46,21 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   }
   const InodeId inode_id = resolved ? resolved->attributes.inode_id : 0;
   bool is_alias = resolved && source_id == inode_id;
+  // No GETATTR separates two calls in a directory whose attributes are cached.
+  bool may_be_alias =
+      directory_attributes_.is_enabled() && thread.thread_id != 0 && std::exchange(is_alias, false);
   if (resolved && thread.thread_id == 0) {
     // A directory has one dentry, and a rename's locks keep that of its source from moving to `location`.
     is_alias = nodes_.get_inode_id(nodes_.find_directory(location).value_or(0)) != inode_id;
     if (is_alias) is_alias = co_await anonymous_lookups_.needs_alias(location, resolved->attributes);
+  }
+  if (const NodeId known_id = resolved && S_ISDIR(resolved->attributes.mode) ? nodes_.find_node(inode_id) : 0;
+      known_id != 0 && nodes_.find_directory(location) != known_id)
+    may_be_alias |= co_await dentries_.prepare_move(known_id, location, thread.thread_id);
+  if (may_be_alias && !is_alias) {
+    const std::optional<SystemCall> call =
+        co_await find_native_call(loop_, kernel_, thread.thread_id, kSystemCallTimeout);
+    is_alias = !call || may_be_rename(*call);
   }
   if (revalidated_id != 0 && (is_alias || nodes_.get_inode_id(revalidated_id) != inode_id)) {
     // The kernel keeps the dentry only after EINTR or ENOMEM.
@@ -99,7 +111,12 @@ Task<Status> FileSystem::look_up_name(Request& request, NodeLocation location) {
   if (thread.thread_id == 0) anonymous_lookups_.record_reply(node_id, location);
   if (link_counts_.get_applicable_count(node_id, sent->link_count) != sent->link_count)
     kernel_.invalidate_attributes(node_id);
-  reply_entry(request, node_id, *sent);
+  // LinkCountGuard needs the GETATTR that begins the walk to a link's destination.
+  if (nodes_.find_state(node_id)->may_have_zero_link_count) directory_attributes_.revoke_all_grants();
+  const bool is_cacheable =
+      S_ISDIR(sent->mode) && allows_kernel_cache(location.parent) && allows_kernel_cache(node_id);
+  reply_entry(request, node_id, *sent,
+              is_cacheable ? dentries_.grant_timeout(location, node_id, thread.thread_id) : 0s);
   co_return {};
 }
 

@@ -59,8 +59,14 @@ Task<Status> FileSystem::remove_file(Request& request, NodeLocation location) {
                                               posix::remove_file(client_, request.get_caller(), name));
 }
 
+// A cached dentry sends no LOOKUP, so the thread's last one can belong to an earlier call.
+std::optional<NodeId> FileSystem::take_source_node(const Request& request, const NodeLocation& location) {
+  const std::optional<NodeId> found_id = lookup_history_.take_found_node(request.get_thread(), location);
+  return found_id && dentries_.has_other_entry(location, *found_id) ? std::nullopt : found_id;
+}
+
 Task<Status> FileSystem::remove_directory(Request& request, NodeLocation location) {
-  const std::optional<NodeId> node_id = lookup_history_.take_found_node(request.get_thread(), location);
+  const std::optional<NodeId> node_id = take_source_node(request, location);
   const NodeId removed_id = node_id.value_or(nodes_.find_directory(location).value_or(0));
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_checked_name(request, location, node_id));
   SHOAL_CO_TRY(co_await posix::remove_directory(client_, request.get_caller(), name));
@@ -99,7 +105,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   lookup_history_.finish_rename(thread);
   if (lookup_history_.must_restart_call(thread, /*is_rename=*/true)) co_return ErrorCode::kStaleHandle;
   if ((flags & ~RENAME_NOREPLACE) != 0) co_return ErrorCode::kInvalidArgument;
-  const std::optional<NodeId> source_id = lookup_history_.take_found_node(thread, source);
+  const std::optional<NodeId> source_id = take_source_node(request, source);
   const std::optional<NodeId> destination_id = lookup_history_.take_found_node(thread, destination);
   const NodeId moved_id = source_id.value_or(nodes_.find_directory(source).value_or(0));
   const NodeId replaced_id = destination_id.value_or(nodes_.find_directory(destination).value_or(0));
@@ -115,6 +121,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
         co_await mover_.get_arbiter().begin_rename(thread.thread_id, nodes_.get_inode_id(moved_id));
     if (!may_proceed) co_return ErrorCode::kStaleHandle;
   }
+  dentries_.record_rename(source, destination);
   const Status status = co_await link_counts_.run_removal(
       replaced_id, destination.parent, thread.thread_id,
       posix::rename_entry(client_, request.get_caller(), old_name, *new_name, mode));
@@ -124,6 +131,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
     co_return co_await fail_rename(thread.thread_id, source.parent, destination.parent, status.error(),
                                    node_ids);
   nodes_.retire_directory(replaced_id);
+  dentries_.record_rename(source, destination);
   mover_.record_rename(moved_id, destination, thread.thread_id);
   co_return {};
 }

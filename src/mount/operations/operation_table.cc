@@ -149,7 +149,7 @@ void add_lock_operations(fuse_lowlevel_ops& table) {
   };
 }
 
-// READDIRPLUS gains nothing: with timeouts of 0 the kernel looks each name up again.
+// READDIRPLUS gains nothing: files have timeouts of 0, so the kernel looks each name up again.
 void add_directory_operations(fuse_lowlevel_ops& table) {
   table.opendir = [](fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
     dispatch(request, &FileSystem::open_directory, node_id, info->flags);
