@@ -46,6 +46,10 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
   is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
   const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply));
   if (request.is_probe) last_probe_call_id_ = call_id;
+  // Raft reacts to a closed connection.
+  if (channel_ == Channel::kBulk && service == Service::kSet &&
+      !std::exchange(has_recent_call_, true).has_value())
+    schedule_idle_check();
   admission_.start_call(call_id, service, std::move(request));
 }
 
@@ -229,6 +233,18 @@ void OutboundLink::handle_failure(const Error& error) {
   liveness_timer_.cancel();
   admission_.reset();
   calls_.fail_all_calls(call_error);
+}
+
+void OutboundLink::schedule_idle_check() {
+  idle_timer_.start(context_.options.idle_bulk_timeout, [this] {
+    calls_.remove_expired_calls();
+    if (has_recent_call_ == true || !calls_.empty()) {
+      has_recent_call_ = !calls_.empty();
+      return schedule_idle_check();
+    }
+    has_recent_call_.reset();
+    if (connection_) connection_->shared_from_this()->fail({ErrorCode::kUnavailable, "closed while idle"});
+  });
 }
 
 // Checks fall on multiples of the interval, so that all links of a process share one wakeup.

@@ -1,8 +1,10 @@
 // The calling side of one (address, channel). It connects when it has something to send, and replaces a
-// connection that has failed or become silent. An idle link runs no timer.
+// connection that has failed or become silent. An idle bulk link to a replica set closes its connection, and
+// any other idle link runs no timer.
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "rpc/admission_client.h"
 #include "rpc/connection.h"
@@ -53,6 +55,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   void connect_to_host(const Result<HostResolver::SocketAddresses>& addresses);
   void schedule_liveness_check();
   void check_liveness();
+  void schedule_idle_check();
 
   TransportContext& context_;
   const Address address_;
@@ -89,6 +92,9 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     int next_probe_check_count = 0;  // Applies unless an answer is owed.
   } liveness_;
   Timer liveness_timer_;
+
+  std::optional<bool> has_recent_call_;  // Since the last idle check. Present while `idle_timer_` runs.
+  Timer idle_timer_{context_.loop};
 };
 
 }  // namespace shoal

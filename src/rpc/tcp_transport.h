@@ -30,6 +30,9 @@ struct TcpTransportOptions {
   Duration keepalive_interval = 500ms;
   // A connection that answers no probe for this long is closed, and replaced by the next call.
   Duration silence_timeout = 2s;
+  // A bulk or stream connection to a replica set is closed after one or two such periods without a call. It
+  // exceeds the time for which a leader pushes to the connection of a request.
+  Duration idle_bulk_timeout = 1min;
   // A connection attempt waits this long for the name service, and then uses the last address, if any.
   Duration resolve_timeout = 50ms;
   Duration connect_timeout = 1s;

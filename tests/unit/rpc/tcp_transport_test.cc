@@ -210,5 +210,26 @@ TEST_F(TcpTransportTest, ServerRejectsAClientOfAnotherCluster) {
   EXPECT_TRUE(received_.empty());
 }
 
+TEST_F(TcpTransportTest, ClosesOnlyIdleBulkAndStreamConnections) {
+  TcpTransportOptions options = kOptions;
+  options.idle_bulk_timeout = 10ms;
+  start_client(options);
+  server_->set_handler(Service::kSet, record_messages());
+  for (int round = 0; round < 2; ++round) {
+    std::vector<Reply> replies;
+    for (const Channel channel : {Channel::kDefault, Channel::kBulk, Channel::kStream})
+      client_->start_call(address_, channel, Service::kSet, {}, 1min, replies.emplace_back(loop_));
+    ASSERT_TRUE(wait_until_received(3));
+    run_for(5 * options.idle_bulk_timeout);
+    EXPECT_EQ(server_->list_connections().size(), 3U);
+
+    for (ReceivedMessage& request : std::exchange(received_, {})) request.responder({});
+    for (const Reply& reply : replies) EXPECT_THAT(wait_for_reply(reply), IsOk());
+    EXPECT_TRUE(wait_until(loop_, [&] { return server_->list_connections().size() == 1; }));
+    run_for(5 * options.idle_bulk_timeout);
+    EXPECT_EQ(server_->list_connections().size(), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace shoal
