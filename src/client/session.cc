@@ -112,6 +112,8 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
     result.subdirectory_count = attributes.directory().subdirectory_count();
   result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
   if (!result.is_wide) return result;
+  result.has_exact_times =
+      has_share_lease(attributes.directory(), router.get_incarnation_id(), /*writer_id=*/0);
   if (const DirectoryChange change = wide_directories_[result.inode_id];
       change.timestamp > attributes.directory().modified_at()) {
     result.modification_time = change.file_time;

@@ -53,7 +53,8 @@ class Session {
   // `change` is the commit of a change of the directory, which its home learns later.
   void record_wide_directory(InodeId directory_id, const pb::Decision& change = {});
   Timestamp get_last_change(InodeId wide_directory_id) {
-    return wide_directories_[wide_directory_id].timestamp;
+    const DirectoryChange* change = wide_directories_.find(wide_directory_id);
+    return change != nullptr ? change->timestamp : 0;
   }
   // Also records a directory's layout.
   Attributes import_attributes(const pb::Attributes& attributes);
@@ -88,6 +89,10 @@ class Session {
   PlacementRefusals placement_refusals{router};
   absl::flat_hash_map<InodeId, std::shared_ptr<LockGrant>> lock_grants;  // FileLocks maintains them.
   absl::flat_hash_set<InodeId> unprivileged_writes;                      // See Client::set_writer_privilege.
+  // By wide directory: the steps whose outcome is not known, including those that have timed out.
+  absl::flat_hash_map<InodeId, std::size_t> pending_change_counts;
+  // By wide directory. Until then, its home gets the requests for exact times without a proxy.
+  GenerationCache<InodeId, MonotonicTime> direct_call_deadlines{64};
   LeaseRenewer renewer;
   LeaseCache leases;
   DirectoryContents directories;

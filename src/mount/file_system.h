@@ -25,7 +25,6 @@
 #include "mount/operations/create_conflicts.h"
 #include "mount/operations/directory_checks.h"
 #include "mount/operations/directory_handle.h"
-#include "mount/operations/directory_time_fetcher.h"
 #include "mount/page_cache/file_table.h"
 #include "mount/page_cache/read_buffer.h"
 #include "mount/page_cache/truncation_tracker.h"
@@ -251,7 +250,6 @@ class FileSystem {
   DentryCache dentries_{loop_, client_, kernel_, nodes_, replies_, directory_attributes_};
   DirectoryMover mover_;
   DirectoryChecks directory_checks_;
-  DirectoryTimeFetcher directory_times_{loop_, std::bind_front(&Client::complete_times, &client_)};
   FileTable files_;
   ReadBufferWriter read_buffers_;
   CreateConflicts create_conflicts_;

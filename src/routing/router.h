@@ -117,6 +117,7 @@ class Router {
   }
 
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
+  [[nodiscard]] std::uint64_t get_incarnation_id() const { return incarnation_id_.value_or(0); }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
   // Names the session in reads, so that servers know which sessions may have a file open.
   void set_session_id(std::uint64_t session_id) { session_id_ = session_id; }

@@ -55,8 +55,7 @@ TEST_F(ReadOnlyClockTest, RaisesAClockOnlyToThatOfAnotherSet) {
   pb::SetRequest time_request;
   time_request.set_clock(future_time);
   time_request.mutable_get_directory_time()->set_timestamp(future_time);
-  EXPECT_THAT(call_owners(reader, kAllSlots, time_request),
-              IsError(ErrorCode::kInvalidArgument, "exceeds the clock of every set"));
+  EXPECT_THAT(call_owners(reader, kAllSlots, time_request), IsError(ErrorCode::kAccessDenied, ""));
   EXPECT_LT(reader.get_clock(), future_time);
 
   ASSERT_THAT(call_owners(writer, SlotSet({0, 1}), make_pin_request(future_time + 1)), IsOk());

@@ -114,15 +114,6 @@ Task<Result<Attributes>> Client::lookup_path(std::string path) {
   co_return co_await lookup({directory_id, names.back()});
 }
 
-Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
-  LeaseRef lease;
-  SHOAL_CO_ASSIGN(const pb::Attributes fetched,
-                  co_await fetch_attributes(*session_, inode_id, false, &lease));
-  Attributes attributes = session_->import_attributes(fetched);
-  attributes.lease = std::move(lease);
-  co_return attributes;
-}
-
 bool Client::has_leased_attributes(InodeId directory_id) {
   return find_leased_directory(*session_, directory_id) != nullptr;
 }

@@ -39,6 +39,7 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
                             std::exchange(is_first_attempt, false));
     Status status = co_await plan(transaction);
     if (!transaction.participant_slots_.empty()) status = co_await transaction.finish(std::move(status));
+    if (transaction.phase_ != Phase::kUnknown) transaction.remove_pending_changes();
     if (!needs_new_plan(status.code())) co_return status;
     if (status.code() == ErrorCode::kConflict && ++conflict_count > 1) co_await backoff.wait();
   }
@@ -59,7 +60,16 @@ Task<pb::Outcome> Transaction::send_mutation(Slot slot, pb::SetRequest request, 
 void Transaction::record_steps(std::span<const pb::Step> steps) {
   for (const pb::Step& step : steps) {
     const pb::EntryName* name = find_entry_name(step);
-    if (name != nullptr && name->wide()) changed_wide_directories_.push_back(name->directory_id());
+    if (name == nullptr || !name->wide()) continue;
+    changed_wide_directories_.push_back(name->directory_id());
+    ++session_.pending_change_counts[name->directory_id()];
+  }
+}
+
+void Transaction::remove_pending_changes() {
+  for (const InodeId directory_id : changed_wide_directories_) {
+    if (--session_.pending_change_counts[directory_id] == 0)
+      session_.pending_change_counts.erase(directory_id);
   }
 }
 

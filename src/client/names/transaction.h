@@ -52,6 +52,7 @@ class Transaction {
                                  std::vector<Bytes> payloads = {});
   void record_steps(std::span<const pb::Step> steps);
   void record_commit();
+  void remove_pending_changes();
   // Tells the participants the decision. Returns the operation's result.
   Task<Status> finish(Status status);
 

@@ -79,10 +79,10 @@ Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId direct
 
 Task<Result<Attributes>> FileSystem::fetch_required_attributes(const Request& request, InodeId inode_id) {
   Result<Attributes> attributes = co_await client_.get_attributes(inode_id);
-  if (!attributes || !attributes->is_wide || is_own_request(request)) co_return attributes;
+  if (!attributes || attributes->has_exact_times || is_own_request(request)) co_return attributes;
   const bool needs_times = co_await may_be_stat_target(request, inode_id);
   if (!needs_times) co_return attributes;
-  co_return co_await directory_times_.fetch_times(*std::move(attributes));
+  co_return co_await client_.complete_times(*std::move(attributes));
 }
 
 }  // namespace shoal

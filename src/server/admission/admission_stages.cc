@@ -113,7 +113,8 @@ StageResult recall_page_permits(AdmissionContext& context, Mutation& mutation) {
 Task<Status> fetch_attachments(AdmissionContext& context, Mutation& mutation,
                                std::vector<InodeId> directory_ids) {
   for (const InodeId directory_id : directory_ids) {
-    Result<pb::Attachment> attachment = co_await context.attachments.fetch_attachment(directory_id);
+    Result<pb::Attachment> attachment =
+        co_await context.attachments.fetch_attachment(directory_id, mutation.request.retry_id().session_id());
     if (!attachment)
       co_return is_final_refusal(attachment.code()) ? attachment.code() : ErrorCode::kUnavailable;
     *mutation.command.add_attachments() = *std::move(attachment);

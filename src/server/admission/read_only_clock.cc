@@ -6,8 +6,7 @@ namespace shoal {
 
 Task<Status> limit_read_only_clock(LeaderContext& context, pb::SetRequest& request) {
   request.clear_clock();
-  const Timestamp timestamp =
-      std::max(request.list_wide_directory().timestamp(), request.get_directory_time().timestamp());
+  const Timestamp timestamp = request.list_wide_directory().timestamp();
   const Timestamp current_time =
       context.log.get_agreed_time_ns() + context.state.get_counters().clock_offset();
   if (timestamp <= std::max({current_time, context.state.get_clock(), context.router.get_clock()}))

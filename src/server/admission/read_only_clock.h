@@ -5,9 +5,8 @@
 
 namespace shoal {
 
-// Removes the clock from `request`, a read-only client's. Only a listing and a read of a directory's time
-// need to raise the set's clock. Their timestamp must be one that a set or the wall time has reached, or else
-// this fails with kInvalidArgument.
+// Removes the clock from `request`, a read-only client's. Only a listing needs to raise the set's clock. Its
+// timestamp must be one that a set or the wall time has reached, or else this fails with kInvalidArgument.
 Task<Status> limit_read_only_clock(LeaderContext& context, pb::SetRequest& request);
 
 }  // namespace shoal

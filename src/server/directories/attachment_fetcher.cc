@@ -4,35 +4,39 @@
 
 namespace shoal {
 
-Task<Result<pb::Attachment>> AttachmentFetcher::fetch_attachment(InodeId directory_id) {
+Task<Result<pb::Attachment>> AttachmentFetcher::fetch_attachment(InodeId directory_id,
+                                                                 std::uint64_t session_id) {
   const Promise<Result<pb::Attachment>> promise(context_.loop);
   const auto [position, is_first] = waiters_.try_emplace(directory_id);
   position->second.push_back(promise);
-  if (is_first) tasks_.spawn(answer_waiters(directory_id));
+  if (is_first) tasks_.spawn(answer_waiters(directory_id, session_id));
   Result<pb::Attachment> attachment = co_await promise.get_future();
-  // An error may be older than this call. The state machine refuses an attachment that is too old.
-  if (!attachment && !is_first) co_return co_await call_home(directory_id);
+  // An error may be older than this call. The state machine refuses an attachment that is too old, or
+  // that is valid only for another session.
+  if (!attachment && !is_first) co_return co_await call_home(directory_id, session_id);
   co_return attachment;
 }
 
-Task<> AttachmentFetcher::answer_waiters(InodeId directory_id) {
-  const Result<pb::Attachment> attachment = co_await call_home(directory_id);
+Task<> AttachmentFetcher::answer_waiters(InodeId directory_id, std::uint64_t session_id) {
+  const Result<pb::Attachment> attachment = co_await call_home(directory_id, session_id);
   const auto node = waiters_.extract(directory_id);
   for (const auto& promise : node.mapped()) promise.set_value(attachment);
 }
 
-Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id) {
+Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id, std::uint64_t session_id) {
   pb::Attachment attachment;
   attachment.set_directory_id(directory_id);
   attachment.set_requested_at(context_.state.get_clock());
   pb::SetRequest request;
   request.mutable_fetch_directory()->set_directory_id(directory_id);
+  request.mutable_fetch_directory()->set_attaching_session_id(session_id);
   const SetReply reply =
       co_await call_while_reachable(context_.router, get_slot(directory_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;
   }
+  attachment.set_sole_writer_id(reply.response.sole_writer_id());
   co_return attachment;
 }
 

@@ -16,11 +16,11 @@ class AttachmentFetcher {
   explicit AttachmentFetcher(LeaderContext& context) : context_(context) {}
 
   // Fails with the home's error, and with kInvalidArgument if the directory is not wide.
-  Task<Result<pb::Attachment>> fetch_attachment(InodeId directory_id);
+  Task<Result<pb::Attachment>> fetch_attachment(InodeId directory_id, std::uint64_t session_id);
 
  private:
-  Task<Result<pb::Attachment>> call_home(InodeId directory_id);
-  Task<> answer_waiters(InodeId directory_id);
+  Task<Result<pb::Attachment>> call_home(InodeId directory_id, std::uint64_t session_id);
+  Task<> answer_waiters(InodeId directory_id, std::uint64_t session_id);
 
   LeaderContext& context_;
   absl::btree_map<InodeId, std::vector<Promise<Result<pb::Attachment>>>> waiters_;

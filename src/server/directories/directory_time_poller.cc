@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/inode_version.h"
 #include "server/directories/directory_time_reporter.h"
 #include "server/service/clock_error.h"
 #include "state/namespace/inodes.h"
@@ -59,6 +60,7 @@ DirectoryTimePoller::Directory* DirectoryTimePoller::find_directory_record(Inode
 
 bool DirectoryTimePoller::has_deferring_sets(const pb::Attributes& attributes) {
   return attributes.directory().spread() == pb::SPREAD_WIDE &&
+         !has_share_lease(attributes.directory(), context_.state.get_incarnation().id(), /*writer_id=*/0) &&
          find_directory_record(attributes.inode_id()) != nullptr;
 }
 

@@ -12,8 +12,6 @@ namespace {
 // A narrow directory's attributes are leased only after this long without a change, so that a series of
 // creates recalls them once.
 constexpr Duration kQuietPeriod = 1s;
-// With the period of the reports to its home, this keeps the times of a busy wide directory within 1 s.
-constexpr Duration kBusyDirectoryLifetime = 450ms;
 
 bool is_widening(const SetState& state, InodeId directory_id) {
   return state.widening_candidates.contains(directory_id) ||
@@ -22,8 +20,8 @@ bool is_widening(const SetState& state, InodeId directory_id) {
 
 std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
                                                  const pb::Attributes& attributes, bool has_deferred_times) {
-  const bool is_busy =
-      has_deferred_times || context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
+  const bool is_busy = has_deferred_times || attributes.directory().has_share_lease() ||
+                       context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
   const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
   // The resolution of an intent changes the directory without a recall.
   if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||

@@ -9,6 +9,10 @@
 
 namespace shoal {
 
+// With the period of the reports to its home, this keeps the times of a busy wide directory within 1 s. It
+// also bounds the recall of a share lease.
+constexpr Duration kBusyDirectoryLifetime = 450ms;
+
 struct LeaseTarget {
   std::string key;  // Of the mark.
   bool covers_permissions_only = false;

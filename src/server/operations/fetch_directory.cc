@@ -39,6 +39,20 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return fetch_directory(context.state, request.fetch_directory(), context.response);
 }
 
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  const pb::FetchDirectory& request = call.request.fetch_directory();
+  SHOAL_CO_TRY(co_await begin_read(leader, call));
+  if (const std::uint64_t session_id = request.attaching_session_id(); session_id != 0) {
+    while (!leader.share_leases.try_admit_change(request.directory_id(), session_id)) {
+      SHOAL_CO_TRY(co_await leader.share_leases.recall_lease(request.directory_id()));
+      SHOAL_CO_TRY(co_await begin_read(leader, call));
+    }
+    if (leader.share_leases.is_sole_writer(request.directory_id(), session_id))
+      call.reply.response.set_sole_writer_id(session_id);
+  }
+  co_return fetch_directory(leader.context.state, request, call.reply.response);
+}
+
 }  // namespace
 
 constinit const Operation kFetchDirectoryOperation{
@@ -47,7 +61,7 @@ constinit const Operation kFetchDirectoryOperation{
     .get_slot = get_request_slot,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_request,
 };
 
 }  // namespace shoal

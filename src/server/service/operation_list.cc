@@ -27,12 +27,14 @@ std::span<const Operation* const> list_operations() {
       &kGetActivityOperation,
       &kGetAttributesOperation,
       &kGetDirectoryTimeOperation,
+      &kGetExactTimesOperation,
       &kGetInodeOperation,
       &kGetManyAttributesOperation,
       &kGetPermissionsOperation,
       &kGetUsageOperation,
       &kImportBatchOperation,
       &kInitializeSetOperation,
+      &kLeaseShareOperation,
       &kListDataRangesOperation,
       &kListNarrowDirectoryOperation,
       &kListWatcherOperation,
@@ -87,7 +89,7 @@ std::span<const MaintenanceOperation* const> list_maintenance_operations() {
       &kFenceWriteLeaseOperation,    &kFinishTruncationOperation, &kFinishWideningOperation,
       &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
       &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
-      &kUpdateLeasesOperation,
+      &kSetShareLeaseOperation,      &kUpdateLeasesOperation,
   };
   return kOperations;
 }

@@ -26,12 +26,14 @@ extern const Operation kFindLockConflictOperation;
 extern const Operation kGetActivityOperation;
 extern const Operation kGetAttributesOperation;
 extern const Operation kGetDirectoryTimeOperation;
+extern const Operation kGetExactTimesOperation;
 extern const Operation kGetInodeOperation;
 extern const Operation kGetManyAttributesOperation;
 extern const Operation kGetPermissionsOperation;
 extern const Operation kGetUsageOperation;
 extern const Operation kImportBatchOperation;
 extern const Operation kInitializeSetOperation;
+extern const Operation kLeaseShareOperation;
 extern const Operation kListDataRangesOperation;
 extern const Operation kListNarrowDirectoryOperation;
 extern const Operation kListWatcherOperation;
@@ -93,6 +95,7 @@ extern const MaintenanceOperation kRaiseClockOperation;
 extern const MaintenanceOperation kRecordProxyClientsOperation;
 extern const MaintenanceOperation kRecordSilencesOperation;
 extern const MaintenanceOperation kRemoveNarrowEntriesOperation;
+extern const MaintenanceOperation kSetShareLeaseOperation;
 extern const MaintenanceOperation kUpdateLeasesOperation;
 
 }  // namespace shoal

@@ -87,6 +87,15 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
     const Status recall = co_await write_leases.recall_lease(inode_id);
     if (!recall) co_return set_status(*call.reply.response.mutable_outcome(), recall);
   }
+  recent_writers.record_request(call.request);
+  // The new change time must exceed the one that a directory's sole writer has reported.
+  for (const InodeId inode_id :
+       {call.request.set_attributes().inode_id(), call.request.set_extended_attribute().inode_id()}) {
+    while (inode_id != 0 && share_leases.has_other_writer(inode_id, call.request.retry_id().session_id())) {
+      const Status recall = co_await share_leases.recall_lease(inode_id);
+      if (!recall) co_return set_status(*call.reply.response.mutable_outcome(), recall);
+    }
+  }
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
     co_await move_sender.wait_for_write_budget();
   ShortLeaseManager::Change change(short_leases, call.request);

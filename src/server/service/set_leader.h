@@ -7,10 +7,12 @@
 #include "server/admission/space_gate.h"
 #include "server/data/append_batcher.h"
 #include "server/data/append_turns.h"
+#include "server/directories/directory_time_collector.h"
 #include "server/directories/directory_time_poller.h"
 #include "server/directories/directory_time_reporter.h"
 #include "server/directories/directory_widener.h"
 #include "server/directories/move_announcer.h"
+#include "server/directories/recent_writers.h"
 #include "server/directories/replacement_batcher.h"
 #include "server/gc/chunk_collector.h"
 #include "server/gc/closed_file_collector.h"
@@ -86,6 +88,9 @@ class SetLeader {
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
   DirectoryTimePoller directory_time_poller{context, leases};
+  RecentWriters recent_writers{context.loop};
+  ShareLeases share_leases{context, leases};
+  DirectoryTimeCollector directory_time_collector{context, gate, share_leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
   LockHolderPoller lock_holders;

@@ -118,7 +118,7 @@ Result<absl::InlinedVector<InodeId, 2>> find_missing_attachments(SetState& state
     const pb::EntryName* name = find_entry_name(*step);
     if (name == nullptr || !name->wide() || name->directory_id() == checked_id) continue;
     checked_id = name->directory_id();
-    SHOAL_ASSIGN(const bool has_attachment, is_attached(state, checked_id));
+    SHOAL_ASSIGN(const bool has_attachment, is_attached(state, checked_id, request.retry_id().session_id()));
     if (!has_attachment) directory_ids.push_back(checked_id);
   }
   return directory_ids;

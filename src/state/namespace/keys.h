@@ -37,7 +37,7 @@ enum class Table : char {
   kTruncated = 'x',  // inode id -> empty while its chunks need work, or a removed inode's StripeState
 
   // Records that belong to the set.
-  kAttachment = 'A',     // directory id -> timestamp of attaching
+  kAttachment = 'A',     // directory id -> AttachmentRecord of wide_directories.cc
   kCounters = 'C',       // -> SetCounters
   kEvictedClient = 'E',  // client id -> empty
   kDetachTime = 'F',     // bucket of the directory id -> timestamp of the last detach

@@ -5,6 +5,7 @@
 #include "protocol/slot_complement.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/listing.h"
+#include "state/namespace/logical_clock.h"
 #include "state/namespace/records.h"
 #include "state/namespace/revival_records.h"
 
@@ -79,6 +80,30 @@ Status remove_replaced_entries(SetState& state, const pb::InstallEntries& reques
   return {};
 }
 
+// Stored as three integers, or as the first if the others are 0.
+struct AttachmentRecord {
+  Timestamp attached_at = 0;
+  Timestamp leased_at = 0;
+  std::uint64_t sole_writer_id = 0;
+};
+
+Result<AttachmentRecord> get_attachment(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> value,
+               state.store.find(make_key(Table::kAttachment, directory_id)));
+  const auto read_field = [&](std::size_t index) -> std::uint64_t {
+    const std::size_t offset = index * sizeof(std::uint64_t);
+    return value && offset < value->size() ? read_big_endian<std::uint64_t>(*value, offset) : 0;
+  };
+  return AttachmentRecord{read_field(0), read_field(1), read_field(2)};
+}
+
+void put_attachment(SetState& state, InodeId directory_id, const AttachmentRecord& record) {
+  std::string value = encode_integer(record.attached_at);
+  if (record.leased_at != 0 || record.sole_writer_id != 0)
+    value += encode_integer(record.leased_at) + encode_integer(record.sole_writer_id);
+  state.store.put(make_key(Table::kAttachment, directory_id), value);
+}
+
 // Returns 0 if this set has no attachment, not even an expired one.
 Result<Timestamp> get_attach_time(SetState& state, InodeId directory_id) {
   return get_integer_record(state.store, make_key(Table::kAttachment, directory_id));
@@ -148,11 +173,15 @@ void put_wide_entries(SetState& state, const pb::InstallEntries& request, const 
 
 }  // namespace
 
-Result<bool> is_attached(SetState& state, InodeId directory_id) {
-  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
+Result<bool> is_attached(SetState& state, InodeId directory_id, std::uint64_t session_id) {
+  SHOAL_ASSIGN(const AttachmentRecord record, get_attachment(state, directory_id));
+  const auto [attached_at, leased_at, sole_writer_id] = record;
+  if (sole_writer_id != 0 && sole_writer_id != session_id && is_enforced(SafetyRule::kRestrictAttachment))
+    return false;
   // After a revival, the home may no longer have the directory, or have it as a narrow one.
   const pb::SetCounters& counters = state.get_counters();
-  return attached_at > std::max(state.get_identity().last_acquired_at(), counters.revived_at()) &&
+  return attached_at >
+             std::max({leased_at, state.get_identity().last_acquired_at(), counters.revived_at()}) &&
          attached_at >= counters.revival_count_changed_at();
 }
 
@@ -174,8 +203,26 @@ Result<bool> has_earlier_copy(SetState& state, const SlotSet& slots, const pb::I
 Status attach_directory(SetState& state, const pb::Attachment& attachment) {
   SHOAL_ASSIGN(const bool is_valid, is_current(state, attachment));
   if (!is_valid && is_enforced(SafetyRule::kFenceAttach)) return {};
-  state.store.put(make_key(Table::kAttachment, attachment.directory_id()), encode_integer(state.get_clock()));
+  SHOAL_ASSIGN(const AttachmentRecord record, get_attachment(state, attachment.directory_id()));
+  if (attachment.requested_at() < record.leased_at && is_enforced(SafetyRule::kFenceLeasedShare)) return {};
+  put_attachment(state, attachment.directory_id(),
+                 {state.get_clock(), record.leased_at, attachment.sole_writer_id()});
   return {};
+}
+
+Status lease_share(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(const Timestamp attached_at, get_attach_time(state, directory_id));
+  put_attachment(state, directory_id, {.attached_at = attached_at, .leased_at = state.get_clock()});
+  return {};
+}
+
+Result<pb::Decision> get_last_share_change(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(const Timestamp timestamp,
+               get_integer_record(state.store, make_key(Table::kDirectoryTime, directory_id)));
+  pb::Decision change;
+  change.set_timestamp(timestamp);
+  change.set_clock_offset(timestamp - to_file_time(state.get_counters(), timestamp));
+  return change;
 }
 
 Result<bool> has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots) {

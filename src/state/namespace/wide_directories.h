@@ -21,8 +21,12 @@
 
 namespace shoal {
 
-Result<bool> is_attached(SetState& state, InodeId directory_id);
+Result<bool> is_attached(SetState& state, InodeId directory_id, std::uint64_t session_id);
 Status attach_directory(SetState& state, const pb::Attachment& attachment);
+// Ends the attachment, and refuses those that were already requested. The set keeps its entries.
+Status lease_share(SetState& state, InodeId directory_id);
+// Returns this set's last change of the directory. Its timestamp is 0 if the set has no record of one.
+Result<pb::Decision> get_last_share_change(SetState& state, InodeId directory_id);
 // Fails with kNotEmpty, and stays attached, if `slots` hold an entry. Requires that they hold no intent.
 Status detach_directory(SetState& state, InodeId directory_id, const SlotSet& slots);
 Result<bool> has_wide_entries(SetState& state, InodeId directory_id, const SlotSet& slots);
