@@ -174,32 +174,54 @@ void Session::acknowledge_recall(const pb::Recall& recall) {
 }
 
 void Session::add_handle(InodeId inode_id) {
-  ++handle_counts_[inode_id];
   if (!is_renewing_) renewal_tasks_.spawn(renew_handles());
+  ++open_inodes_.try_emplace(inode_id, OpenInode{.renewal_time = next_renewal_time_})
+        .first->second.handle_count;
 }
 
 void Session::remove_handle(InodeId inode_id) {
-  if (--handle_counts_[inode_id] != 0) return;
-  handle_counts_.erase(inode_id);
+  if (--open_inodes_[inode_id].handle_count != 0) return;
+  open_inodes_.erase(inode_id);
   unprivileged_writes.erase(inode_id);
+}
+
+std::map<SetId, std::vector<InodeId>> Session::list_due_handles(MonotonicTime time) {
+  std::map<SetId, std::vector<InodeId>> inode_ids;
+  for (const auto& [inode_id, inode] : open_inodes_) {
+    // The grace period would begin only after the recall of that lease.
+    if (inode.renewal_time <= time && !watches.find_lease(inode_id))
+      inode_ids[router.find_owner(get_slot(inode_id))].push_back(inode_id);
+  }
+  return inode_ids;
+}
+
+void Session::record_handle_renewal(InodeId inode_id, MonotonicTime send_time) {
+  if (const auto inode = open_inodes_.find(inode_id); inode != open_inodes_.end())
+    inode->second.renewal_time = std::max(inode->second.renewal_time, send_time + kHandleRenewalPeriod);
 }
 
 Task<> Session::renew_handles() {
   is_renewing_ = true;
+  MonotonicTime wake_time = next_renewal_time_ = get_loop().now() + kHandleRenewalPeriod;
   do {
-    co_await sleep_for(get_loop(), kHandleRenewalPeriod);
+    co_await sleep_for(get_loop(), wake_time - get_loop().now());
+    const MonotonicTime now = std::max(get_loop().now(), wake_time);
     // A batch has one owner, so that a set that does not answer delays no renewal on another.
-    std::map<SetId, std::multimap<Slot, InodeId>> batches;
-    for (const auto& [inode_id, count] : handle_counts_) {
-      // The grace period would begin only after the recall of that lease.
-      if (watches.find_lease(inode_id)) continue;
-      std::multimap<Slot, InodeId>& inode_ids = batches[router.find_owner(get_slot(inode_id))];
-      inode_ids.emplace(get_slot(inode_id), inode_id);
-      if (std::ssize(inode_ids) == kMaxBatchItemCount)
-        renewal_tasks_.spawn(send_renewals(std::exchange(inode_ids, {})));
+    for (const auto& [set_id, inode_ids] : list_due_handles(now)) {
+      std::multimap<Slot, InodeId> batch;
+      for (const InodeId inode_id : inode_ids) {
+        batch.emplace(get_slot(inode_id), inode_id);
+        if (std::ssize(batch) == kMaxBatchItemCount || inode_id == inode_ids.back())
+          renewal_tasks_.spawn(send_renewals(std::exchange(batch, {})));
+      }
     }
-    for (auto& [set_id, inode_ids] : batches) renewal_tasks_.spawn(send_renewals(std::move(inode_ids)));
-  } while (!handle_counts_.empty());
+    if (now >= next_renewal_time_) next_renewal_time_ = now + kHandleRenewalPeriod;
+    wake_time = next_renewal_time_;
+    for (auto& [inode_id, inode] : open_inodes_) {
+      if (inode.renewal_time <= now) inode.renewal_time = next_renewal_time_;
+      wake_time = std::min(wake_time, inode.renewal_time);
+    }
+  } while (!open_inodes_.empty());
   is_renewing_ = false;
 }
 
@@ -223,14 +245,14 @@ Task<> Session::answer_handle_poll(pb::HandlePoll poll) {
   pb::HandlePoll& answer = *request.mutable_report_closed_files();
   answer.set_poll_id(poll.poll_id());
   for (const InodeId inode_id : poll.inode_ids()) {
-    if (!handle_counts_.contains(inode_id)) answer.add_inode_ids(inode_id);
+    if (!open_inodes_.contains(inode_id)) answer.add_inode_ids(inode_id);
   }
   static_cast<void>(co_await router.call_set(poll.set_id(), std::move(request)));
   polling_set_ids_.erase(polling_set_ids_.find(poll.set_id()));
 }
 
 Task<> Session::announce_end() {
-  if (!handle_counts_.empty()) co_return;
+  if (!open_inodes_.empty()) co_return;
   absl::btree_set<SetId> set_ids(polling_set_ids_.begin(), polling_set_ids_.end());
   for (const SetId set_id : router.list_answering_sets(kUseRetention)) set_ids.insert(set_id);
   std::size_t pending_count = set_ids.size();

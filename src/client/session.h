@@ -16,6 +16,7 @@
 #include "client/access_time_updater.h"
 #include "client/cache/content_cache.h"
 #include "client/cache/file_watches.h"
+#include "client/cache/heartbeat_sender.h"
 #include "client/cache/lease_cache.h"
 #include "client/cache/recall_dispatcher.h"
 #include "client/cache/short_lease_cache.h"
@@ -67,6 +68,10 @@ class Session {
   // An inode with an open handle is renewed, so that it outlives its last link.
   void add_handle(InodeId inode_id);
   void remove_handle(InodeId inode_id);
+  // Returns the open inodes that need a renewal by `time`, by their owner.
+  std::map<SetId, std::vector<InodeId>> list_due_handles(MonotonicTime time);
+  // For a renewal by a heartbeat.
+  void record_handle_renewal(InodeId inode_id, MonotonicTime send_time);
   // Tells the sets that may poll this session that it will open no more files. No effect while one is open.
   Task<> announce_end();
 
@@ -101,12 +106,18 @@ class Session {
   AccessTimeUpdater access_times{router};
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
   FileWatches watches{*this};
+  HeartbeatSender heartbeats{*this};
   DirectoryMoveListener* move_listener = nullptr;
 
  private:
   struct DirectoryChange {
     Timestamp timestamp = 0;
     std::int64_t file_time = 0;
+  };
+
+  struct OpenInode {
+    std::size_t handle_count = 0;
+    MonotonicTime renewal_time;
   };
 
   struct Hint {
@@ -122,7 +133,8 @@ class Session {
   RetryIdAllocator retry_ids_{id};
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
-  absl::btree_map<InodeId, std::size_t> handle_counts_;
+  absl::btree_map<InodeId, OpenInode> open_inodes_;
+  MonotonicTime next_renewal_time_;                          // Of the open inodes that no heartbeat renews.
   std::set<std::multimap<Slot, InodeId>> pending_renewals_;  // The batches that await a reply.
   absl::btree_multiset<SetId> polling_set_ids_;              // One for each unanswered HandlePoll.
   bool is_renewing_ = false;

@@ -34,6 +34,9 @@ static_assert(kShortWatchTerm <= kMinSizeLifetime && kInheritedShortWatchTerm <=
 // Tuning. Other values cost requests, delays or reported errors.
 
 constexpr Duration kLeaseRenewalPeriod = 1s;
+// A proxy holds a heartbeat for up to the first, and then waits for the grantors for up to the second.
+constexpr Duration kMaxRelayDelay = 100ms;
+constexpr Duration kRelayTimeout = 100ms;
 // A write lease that another client needs is revoked once its holder has been silent for this long.
 constexpr Duration kWriteLeaseTimeout = 12s;
 

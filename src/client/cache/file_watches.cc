@@ -242,12 +242,8 @@ Task<> FileWatches::repeat_requests(std::multimap<Slot, std::shared_ptr<Watch>> 
 }
 
 // The owner may have forgotten a watch that has expired here, so no renewal extends it.
-Task<> FileWatches::renew_logged_watches(SetId set_id, WatchList watches) {
-  session_.renewer.announce_session(set_id);
-  const SetReply reply = co_await session_.renewer.renew_leases(set_id);
-  const pb::WatchRenewal& renewal = reply.response.watch_renewals().empty()
-                                        ? pb::WatchRenewal::default_instance()
-                                        : reply.response.watch_renewals(0);
+void FileWatches::apply_renewal(const WatchList& watches, const pb::WatchRenewal& renewal,
+                                MonotonicTime send_time) {
   const absl::flat_hash_set<InodeId> outdated_ids(renewal.outdated_inode_ids().begin(),
                                                   renewal.outdated_inode_ids().end());
   std::map<SetId, std::multimap<Slot, std::shared_ptr<Watch>>> batches;
@@ -256,7 +252,7 @@ Task<> FileWatches::renew_logged_watches(SetId set_id, WatchList watches) {
     if (renewal.epoch() != 0 &&
         (watch->grant.epoch == renewal.epoch() || !is_enforced(SafetyRule::kCheckWatchEpoch)) &&
         !outdated_ids.contains(watch->inode_id) && session_.get_loop().now() < watch->expiry_time) {
-      apply_grant(watch, std::nullopt, reply.send_time, renewal.epoch());
+      apply_grant(watch, std::nullopt, send_time, renewal.epoch());
       continue;
     }
     auto& batch = batches[session_.router.find_owner(get_slot(watch->inode_id))];
@@ -264,6 +260,22 @@ Task<> FileWatches::renew_logged_watches(SetId set_id, WatchList watches) {
     if (std::ssize(batch) == kMaxBatchItemCount) tasks_.spawn(repeat_requests(std::exchange(batch, {})));
   }
   for (auto& [owner_id, batch] : batches) tasks_.spawn(repeat_requests(std::move(batch)));
+}
+
+// It includes the watches that are not due, unless a proxy's lease has replaced them.
+void FileWatches::renew_logged_watches() {
+  const MonotonicTime now = session_.get_loop().now();
+  std::map<SetId, WatchList> watches_by_set;
+  for (const auto& [inode_id, watch] : watches_) {
+    const bool is_in_use =
+        now >= watch->renewal_time || (now >= watch->lease_expiry_time && now < watch->expiry_time);
+    if (watch->grant.epoch != 0 && is_in_use && !std::exchange(watch->is_renewing, true))
+      watches_by_set[session_.router.find_owner(get_slot(inode_id))].push_back(watch);
+  }
+  std::map<SetId, HeartbeatSender::Handler> handlers;
+  for (auto& [set_id, watches] : watches_by_set)
+    handlers[set_id] = std::bind_front(&FileWatches::apply_renewal, this, std::move(watches));
+  session_.heartbeats.start_renewals(std::move(handlers));
 }
 
 Task<> FileWatches::renew_periodically() {
@@ -274,26 +286,18 @@ Task<> FileWatches::renew_periodically() {
     for (const auto& [inode_id, watch] : watches_) {
       if (now >= std::min(watch->renewal_time, watch->lease_request_time)) due_watches.push_back(watch);
     }
-    std::map<SetId, WatchList> logged_watches;
+    bool is_renewal_due = session_.heartbeats.take_due_heartbeat();
     for (const std::shared_ptr<Watch>& watch : due_watches) {
       maintain_lease(watch);
-      if (now < watch->renewal_time || std::exchange(watch->is_renewing, true)) continue;
+      if (now < watch->renewal_time || watch->is_renewing) continue;
       if (watch->grant.epoch != 0) {
-        logged_watches[session_.router.find_owner(get_slot(watch->inode_id))].push_back(watch);
+        is_renewal_due = true;
       } else {
+        watch->is_renewing = true;
         tasks_.spawn(repeat_request(watch));
       }
     }
-    if (logged_watches.empty()) continue;
-    // One renewal also extends the watches that are not due, unless a proxy's lease has replaced them.
-    for (const auto& [inode_id, watch] : watches_) {
-      const auto renewed = logged_watches.find(session_.router.find_owner(get_slot(inode_id)));
-      if (renewed != logged_watches.end() && watch->grant.epoch != 0 && now >= watch->lease_expiry_time &&
-          now < watch->expiry_time && !std::exchange(watch->is_renewing, true))
-        renewed->second.push_back(watch);
-    }
-    for (auto& [set_id, watches] : logged_watches)
-      tasks_.spawn(renew_logged_watches(set_id, std::move(watches)));
+    if (is_renewal_due) renew_logged_watches();
   }
 }
 

@@ -2,7 +2,7 @@
 // server/leases/file_watch_manager.h.
 //
 // A watch begins unlogged, so a file that is open briefly costs no log entry. The entry of a create or a
-// write logs it, or else its first renewal does. One request renews all logged watches of a replica set.
+// write logs it, or else its first renewal does. One heartbeat renews all logged watches.
 //
 // A popular file needs no watch at its owner while a proxy's lease covers its attributes. The recall of that
 // lease is acknowledged only once the owner has granted a watch (journal/quiet-files.md).
@@ -130,7 +130,8 @@ class FileWatches {
                    MonotonicTime send_time, std::uint64_t epoch);
   Task<> repeat_request(std::shared_ptr<Watch> watch);
   Task<> repeat_requests(std::multimap<Slot, std::shared_ptr<Watch>> batch);
-  Task<> renew_logged_watches(SetId set_id, WatchList watches);
+  void renew_logged_watches();
+  void apply_renewal(const WatchList& watches, const pb::WatchRenewal& renewal, MonotonicTime send_time);
   Task<> renew_periodically();
   Task<> apply_change(pb::Recall change);
   Task<> release_write_lease(std::shared_ptr<Watch> watch);

@@ -6,8 +6,6 @@
 namespace shoal {
 namespace {
 
-// A member that has restarted cannot reach the session for up to this long.
-constexpr Duration kAnnouncementPeriod = 10s;
 // A client that ends earlier opens no connection to a follower.
 constexpr Duration kAnnouncementDelay = 250ms;
 // An exit must not wait for the end of an outage.
@@ -15,12 +13,17 @@ constexpr Duration kFlushTimeout = 500ms;
 
 }  // namespace
 
-Task<SetReply> LeaseRenewer::renew_leases(SetId set_id) {
-  pb::SetRequest request;
-  request.set_session_id(session_id_);
-  pb::RenewLeases::Holder& holder = *request.mutable_renew_leases()->add_holders();
+pb::RenewLeases::Holder LeaseRenewer::make_renewal(SetId set_id) {
+  pb::RenewLeases::Holder holder;
   holder.set_holder_id(session_id_);
   take_releases(set_id, *holder.mutable_releases());
+  return holder;
+}
+
+Task<SetReply> LeaseRenewer::renew_leases(SetId set_id, pb::RenewLeases::Holder holder) {
+  pb::SetRequest request;
+  request.set_session_id(session_id_);
+  *request.mutable_renew_leases()->add_holders() = std::move(holder);
   return router_.call_set(set_id, std::move(request));
 }
 
@@ -59,7 +62,7 @@ bool LeaseRenewer::has_release_due_by(SetId set_id, MonotonicTime time) const {
 Task<bool> LeaseRenewer::send_releases(SetId set_id, MonotonicTime max_due_time) {
   bool is_answered = true;
   while (is_answered && has_release_due_by(set_id, max_due_time)) {
-    const SetReply reply = co_await renew_leases(set_id);
+    const SetReply reply = co_await renew_leases(set_id, make_renewal(set_id));
     is_answered = reply.get_code() == ErrorCode::kOk;
   }
   co_return is_answered;
@@ -88,10 +91,11 @@ Task<> LeaseRenewer::flush_releases() {
   if (pending_count != 0) co_await finished.wait_for(kFlushTimeout);
 }
 
-void LeaseRenewer::announce_session(SetId set_id) {
+void LeaseRenewer::announce_session(SetId set_id, Duration period) {
   const MonotonicTime now = router_.get_loop().now();
-  if (now < next_announcement_times_[set_id]) return;
-  next_announcement_times_[set_id] = now + kAnnouncementPeriod;
+  const auto [last_time, is_first] = announcement_times_.try_emplace(set_id, now);
+  if (!is_first && now < last_time->second + period) return;
+  last_time->second = now;
   tasks_.spawn(send_announcement(set_id));
 }
 

@@ -14,8 +14,10 @@ class LeaseRenewer {
   LeaseRenewer(Transport& transport, Router& router, std::uint64_t session_id)
       : transport_(transport), router_(router), session_id_(session_id) {}
 
-  // Renews the session at the set, and sends the queued releases. A successful reply has one watch_renewals.
-  Task<SetReply> renew_leases(SetId set_id);
+  // Moves the queued releases of the set into the result.
+  pb::RenewLeases::Holder make_renewal(SetId set_id);
+  // Renews the session at the set. A successful reply has one watch_renewals.
+  Task<SetReply> renew_leases(SetId set_id, pb::RenewLeases::Holder holder);
 
   // After `delay`, `release` travels with the next mutation or renewal to the file's owner. If there is none
   // for kLeaseRenewalPeriod, it causes a renewal. It replaces the file's queued release.
@@ -26,9 +28,9 @@ class LeaseRenewer {
   // Sends all queued releases, and waits a short time for the replies.
   Task<> flush_releases();
 
-  // Tells every member of the set which connection is the session's, unless it has done so lately. A new
-  // leader can then recall the session's leases before the session has found it.
-  void announce_session(SetId set_id);
+  // Tells every member of the set which connection is the session's, at most once in `period`. A new
+  // leader can then recall the session's leases before the session has found it, unless it has restarted.
+  void announce_session(SetId set_id, Duration period = 10s);
   // The same for the leader that inherits leases in a planned change.
   void contact_leader(SetId set_id);
 
@@ -51,7 +53,7 @@ class LeaseRenewer {
   std::uint64_t session_id_;
   // By the owner at the time of queueing. The next owner of a moved slot lets those leases expire.
   std::map<SetId, std::map<InodeId, QueuedRelease>> releases_;
-  std::map<SetId, MonotonicTime> next_announcement_times_;
+  std::map<SetId, MonotonicTime> announcement_times_;
   TaskScope tasks_;
   TaskScope release_task_;
 };

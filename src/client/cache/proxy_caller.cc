@@ -34,6 +34,10 @@ SetId ProxyCaller::choose_proxy() {
   return kNoSet;
 }
 
+void ProxyCaller::exclude_proxy(SetId proxy_id) {
+  exclusion_end_times_[proxy_id] = router_.get_loop().now() + kExclusionPeriod;
+}
+
 Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_request,
                                        pb::SetRequest owner_request) {
   EventLoop& loop = router_.get_loop();
@@ -55,8 +59,7 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
     if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
   }
   // If the owner is slow too, the proxy has probably been waiting for it.
-  if (!proxy_reply && loop.now() - fallback_time < fallback_delay / 4)
-    exclusion_end_times_[proxy_id] = loop.now() + kExclusionPeriod;
+  if (!proxy_reply && loop.now() - fallback_time < fallback_delay / 4) exclude_proxy(proxy_id);
   co_return *std::move(owner_reply);
 }
 

@@ -15,6 +15,7 @@ class ProxyCaller {
   static Slot get_candidate_slot(std::uint64_t session_id, int candidate_index);
   // Returns the first candidate that has not failed lately, or kNoSet.
   SetId choose_proxy();
+  void exclude_proxy(SetId proxy_id);
   // Returns the reply to either request. It has is_proxied if it is the proxy's.
   Task<SetReply> call_proxy(SetId proxy_id, pb::SetRequest proxy_request, pb::SetRequest owner_request);
 

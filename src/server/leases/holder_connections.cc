@@ -1,5 +1,6 @@
 #include "server/leases/holder_connections.h"
 
+#include "base/common/safety_rule.h"
 #include "protocol/protocol_limits.h"
 #include "rpc/message_codec.h"
 #include "state/namespace/leases.h"
@@ -13,14 +14,22 @@ void HolderConnections::record_request(ConnectionId connection_id, const pb::Set
   if (session_id == 0 || request.has_read_blobs() || request.has_write_chunk() ||
       request.read_chunk().chunk_index() != 0)
     return;
-  ConnectionId& known_id = connection_ids_[session_id];
+  auto& [known_id, has_unanswered_push] = links_[session_id];
+  has_unanswered_push = false;
   if (known_id == 0 || (!has_payloads && request.read_chunk().length() < kMinBulkContentSize))
     known_id = connection_id;
 }
 
 void HolderConnections::push_recall(const pb::Recall& message) {
-  const ConnectionId* connection_id = connection_ids_.find(message.session_id());
-  if (connection_id != nullptr) transport_.push(*connection_id, Service::kClient, encode_message(message));
+  Link* link = links_.find(message.session_id());
+  if (link == nullptr) return;
+  link->has_unanswered_push = is_enforced(SafetyRule::kRefuseRelayAfterPush);
+  transport_.push(link->connection_id, Service::kClient, encode_message(message));
+}
+
+ConnectionId HolderConnections::find_answering_connection(std::uint64_t session_id) {
+  const Link* link = links_.find(session_id);
+  return link == nullptr || link->has_unanswered_push ? 0 : link->connection_id;
 }
 
 void HolderConnections::announce_successor(std::uint64_t session_id, SetId successor_id) {

@@ -19,12 +19,19 @@ class HolderConnections {
   void record_request(ConnectionId connection_id, const pb::SetRequest& request, bool has_payloads);
   // Pushes `message` to its session_id. Drops it if no connection is known.
   void push_recall(const pb::Recall& message);
+  // Returns 0 if no connection is known, or if the session has sent nothing since the last push to it.
+  ConnectionId find_answering_connection(std::uint64_t session_id);
   // Asks the session to contact the leader of `successor_id`.
   void announce_successor(std::uint64_t session_id, SetId successor_id);
 
  private:
+  struct Link {
+    ConnectionId connection_id = 0;
+    bool has_unanswered_push = false;
+  };
+
   Transport& transport_;
-  GenerationCache<std::uint64_t, ConnectionId> connection_ids_{32768};
+  GenerationCache<std::uint64_t, Link> links_{32768};
 };
 
 }  // namespace shoal

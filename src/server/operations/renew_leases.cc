@@ -1,5 +1,5 @@
-// Renews the logged watches of each holder, and applies its releases. With a lease_request, it also renews
-// the read leases that the sender holds as a proxy.
+// Renews the logged watches of each holder, and applies its releases. A proxy either relays its clients'
+// heartbeats with it, or renews its own read leases.
 #include "base/common/safety_rule.h"
 #include "protocol/file_cache_rules.h"
 #include "server/admission/field_validation.h"
@@ -19,16 +19,38 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   return {};
 }
 
+// Returns false if the holder must renew directly. A relay must not keep the watches of a holder that this
+// leader cannot recall.
+bool try_accept_relay(SetLeader& leader, const pb::RenewLeases& relay,
+                      const pb::RenewLeases::Holder& holder) {
+  const SetState& state = leader.context.state;
+  const ConnectionId connection_id = leader.holder_connections.find_answering_connection(holder.holder_id());
+  const auto is_owned = [&](InodeId inode_id) { return state.owns(get_slot(inode_id)); };
+  if (connection_id == 0 || relay.relayed_incarnation_id() != state.get_incarnation().id() ||
+      leader.context.is_fenced() || !leader.witness_lease.is_valid() ||
+      !std::ranges::all_of(holder.open_inode_ids(), is_owned))
+    return false;
+  if (holder.open_inode_ids().empty()) return true;
+  pb::SetRequest request;
+  request.set_opener_session_id(holder.holder_id());
+  *request.mutable_renew_handles()->mutable_inode_ids() = holder.open_inode_ids();
+  SetReply reply;
+  leader.record_handle_renewal({connection_id, request, {}, reply});
+  return true;
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (is_enforced(SafetyRule::kConfirmOwnerLeadership))
     SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
-  for (const pb::RenewLeases::Holder& holder : call.request.renew_leases().holders()) {
+  const pb::RenewLeases& request = call.request.renew_leases();
+  for (const pb::RenewLeases::Holder& holder : request.holders()) {
     pb::WatchRenewal& renewal = *call.reply.response.add_watch_renewals();
     if (leader.context.state.evicted_clients.get_ids().contains(holder.holder_id())) continue;
+    if (request.has_relayed_incarnation_id() && !try_accept_relay(leader, request, holder)) continue;
     leader.watches.apply_releases(holder.holder_id(), holder.releases(), /*is_logged=*/false);
     leader.watches.renew_holder(holder.holder_id(), renewal);
   }
-  if (call.request.lease_request().proxy_set_id() != kNoSet)
+  if (call.request.lease_request().proxy_set_id() != kNoSet && !request.has_relayed_incarnation_id())
     leader.leases.renew_proxy_session(call.request, call.connection_id, call.reply.response);
   co_return {};
 }

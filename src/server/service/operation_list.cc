@@ -32,6 +32,7 @@ std::span<const Operation* const> list_operations() {
       &kGetManyAttributesOperation,
       &kGetPermissionsOperation,
       &kGetUsageOperation,
+      &kHeartbeatOperation,
       &kImportBatchOperation,
       &kInitializeSetOperation,
       &kLeaseShareOperation,

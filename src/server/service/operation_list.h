@@ -31,6 +31,7 @@ extern const Operation kGetInodeOperation;
 extern const Operation kGetManyAttributesOperation;
 extern const Operation kGetPermissionsOperation;
 extern const Operation kGetUsageOperation;
+extern const Operation kHeartbeatOperation;
 extern const Operation kImportBatchOperation;
 extern const Operation kInitializeSetOperation;
 extern const Operation kLeaseShareOperation;

@@ -12,6 +12,7 @@ namespace shoal {
 SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& transport, VolumeLayout& layout,
                      HolderConnections& connections)
     : context(machine, log, transport, layout),
+      holder_connections(connections),
       gate(context),
       file_uses(context, transport),
       watches(context, lease_log, connections),

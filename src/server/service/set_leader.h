@@ -18,6 +18,7 @@
 #include "server/gc/closed_file_collector.h"
 #include "server/gc/garbage_collector.h"
 #include "server/leases/file_watch_manager.h"
+#include "server/leases/heartbeat_relay.h"
 #include "server/leases/lease_manager.h"
 #include "server/leases/lease_proxy.h"
 #include "server/leases/page_lease_manager.h"
@@ -57,6 +58,7 @@ class SetLeader {
   void record_handle_renewal(const LeaderCall& call);
 
   LeaderContext context;
+  HolderConnections& holder_connections;
   WitnessLease witness_lease{context};
   RequestGate gate;
   FileUseLog file_uses;
@@ -65,6 +67,7 @@ class SetLeader {
   WriteLeaseRecaller write_leases;
   LeaseManager leases;
   LeaseProxy proxy;
+  HeartbeatRelay heartbeats{context};
   ShortLeaseManager short_leases;
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
