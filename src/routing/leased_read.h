@@ -11,7 +11,7 @@
 namespace shoal {
 
 // A leased read_chunk returns this many bytes from the start of the file.
-constexpr std::uint32_t kMaxLeasedContentSize = 256 * kKiB;
+constexpr std::uint32_t kMaxLeasedContentSize = kChunkSize;
 
 struct LeasedRead {
   InodeId inode_id = 0;

@@ -33,9 +33,13 @@ Task<Status> check_not_truncated(Session& session, const pb::Attributes& attribu
 Task<Result<Bytes>> read_first_chunk(Session& session, InodeId inode_id, Interval range,
                                      pb::Attributes& attributes) {
   const pb::Attributes* shared = session.leases.find_shared_attributes(inode_id);
-  if (shared != nullptr && shared->size() <= kMaxLeasedContentSize) {
-    SetReply reply =
-        co_await session.leases.read_shared({.inode_id = inode_id, .operation = pb::SetRequest::kReadChunk});
+  const LeasedRead read{.inode_id = inode_id, .operation = pb::SetRequest::kReadChunk};
+  // A proxy returns the whole file, which does not pay for a small part of a large one.
+  const std::uint64_t max_fetch_size =
+      std::max<std::uint64_t>(256 * kKiB, 16 * std::uint64_t{range.end - range.begin});
+  if (shared != nullptr && shared->size() <= kMaxLeasedContentSize &&
+      (shared->size() <= max_fetch_size || session.leases.find_valid_lease(read))) {
+    SetReply reply = co_await session.leases.read_shared(read);
     SHOAL_CO_TRY(reply.get_status());
     attributes = std::move(*reply.response.mutable_outcome()->mutable_attributes());
     if (const std::uint64_t size = attributes.size(); size <= kMaxLeasedContentSize) {
