@@ -131,6 +131,10 @@ add_rule_test(RestrictAttachment change-after-sole-writer "${missed}")
 add_rule_test(OrderAfterSoleWriter change-after-sole-writer "${missed}")
 add_rule_test(CountPendingDirectoryChanges overlapping-changes-of-sole-writer "${missed}")
 
+add_rule_test(RenewDirectlyWithoutProxy heartbeat-without-proxy "a watch has expired")
+add_rule_test(RelayAfterHeartbeat heartbeat-without-owner "a watcher has an outdated size")
+add_rule_test(RefuseRelayAfterPush heartbeat-of-cut-off-holder "a write failed")
+
 add_rule_test(ConfirmWrites chunk-sweep-with-omission "${unexplained} read")
 add_rule_test(ConfirmWrites move-with-persistent-omission "${unexplained}")
 add_rule_test(ConfirmWrites rmdir-with-omission "${unexplained}")

@@ -1,6 +1,7 @@
 // Leases whose holders the log names: their cost, their inheritance, and their recall and revocation.
 #include "client/cache/file_cache.h"
 #include "client/cache/file_watches.h"
+#include "client/cache/proxy_caller.h"
 #include "simulation/failure.h"
 #include "simulation/file_authority.h"
 #include "simulation/scenario.h"
@@ -317,7 +318,95 @@ void run_write_lease_revocation(Simulation& simulation) {
   expect_code(file.get_drain_status(), ErrorCode::kIo, "the drain");
 }
 
+// The holder has open files on the two sets that are not its proxy.
+class HeartbeatTestBed : public TestBed {
+ public:
+  explicit HeartbeatTestBed(Simulation& simulation)
+      : TestBed(simulation, generate_cluster_options(simulation, 3), kNoWorkers) {
+    const InodeId directory_id = create_unrecorded_directory();
+    for (SetId index = 0; index < 10; ++index) {
+      locations.push_back(find_name_on_set(directory_id, (proxy_id + index % 2) % 3 + 1));
+      inode_ids.push_back(
+          expect_value(simulation.run_task(get_client().create(locations.back(), {})), "create").inode_id);
+      files.push_back(&BufferedFile::open_file(simulation, holder, inode_ids.back()));
+    }
+    simulation.run_for(10s);
+  }
+
+  void expect_valid_watches(Duration duration) {
+    const auto has_expired_watch = [&] { return !std::ranges::all_of(files, &BufferedFile::is_valid); };
+    expect_true(!get_simulation().run_until(has_expired_watch, duration), "a watch has expired");
+  }
+  void extend_first_file() {
+    Client& writer = connect_client("writer", 15s).client;
+    expect_value(get_simulation().run_task(writer.open_file(inode_ids.front())->write(0, Bytes("1"))),
+                 "a write");
+    files.front()->expect_size(1);
+  }
+
+  const ClientConnection holder = connect_client("holder");
+  const SetId proxy_id = find_owner(ProxyCaller::get_candidate_slot(holder.client.get_id(), 0));
+  const SetId first_owner_id = proxy_id % 3 + 1;
+  std::vector<Location> locations;
+  std::vector<InodeId> inode_ids;
+  std::vector<BufferedFile*> files;
+};
+
+void run_heartbeat_of_open_files(Simulation& simulation) {
+  constexpr int kPeriodCount = 100;
+  HeartbeatTestBed test_bed(simulation);
+  expect_value(simulation.run_task(test_bed.get_client().unlink(test_bed.locations.front())), "unlink");
+  test_bed.expect_valid_watches(5s);
+  int request_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    request_count +=
+        static_cast<int>(packet.packet.get_source() == "holder" && !packet.request.has_report_closed_files());
+    return 0s;
+  });
+  test_bed.expect_valid_watches(kPeriodCount * kLeaseRenewalPeriod);
+  expect_true(request_count <= kPeriodCount * 3 / 2, "{} periods had {} requests", kPeriodCount,
+              request_count);
+  expect_value(simulation.run_task(test_bed.files.front()->write_content("1")), "writing an unlinked file");
+}
+
+void run_heartbeat_without_proxy(Simulation& simulation) {
+  HeartbeatTestBed test_bed(simulation);
+  for (Node* node : test_bed.get_cluster().list_members(test_bed.proxy_id)) node->machine.lose_power();
+  test_bed.expect_valid_watches(70s);
+}
+
+// The first owner gets no request from the holder, and no relay request.
+void run_heartbeat_without_owner(Simulation& simulation) {
+  HeartbeatTestBed test_bed(simulation);
+  for (const Node* node : test_bed.get_cluster().list_members(test_bed.first_owner_id))
+    simulation.get_network().block_link(node->get_address(), "holder");
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> std::optional<Duration> {
+    if (packet.request.set_id() == test_bed.first_owner_id && packet.request.has_renew_leases())
+      return std::nullopt;
+    return 0s;
+  });
+  test_bed.extend_first_file();
+}
+
+// The first owner can reach the holder only through the proxy, which carries no recall.
+void run_heartbeat_of_cut_off_holder(Simulation& simulation) {
+  HeartbeatTestBed test_bed(simulation);
+  expect_value(simulation.run_task(test_bed.holder.client.get_watches().acquire_page_permit(
+                   test_bed.inode_ids.front(), pb::PagePermit::ALL_PAGES)),
+               "a page permit");
+  for (const Node* node : test_bed.get_cluster().list_members(test_bed.first_owner_id)) {
+    simulation.get_network().block_link(node->get_address(), "holder");
+    simulation.get_network().block_link("holder", node->get_address());
+  }
+  test_bed.expect_valid_watches(5s);
+  test_bed.extend_first_file();
+}
+
 const DirectedScenarios kScenarios{{"requests-of-publish", run_requests_of_publish},
+                                   {"heartbeat-of-open-files", run_heartbeat_of_open_files},
+                                   {"heartbeat-without-proxy", run_heartbeat_without_proxy},
+                                   {"heartbeat-without-owner", run_heartbeat_without_owner},
+                                   {"heartbeat-of-cut-off-holder", run_heartbeat_of_cut_off_holder},
                                    {"renewals-of-many-watches", run_renewals_of_many_watches},
                                    {"writer-across-takeover", run_writer_across_takeover},
                                    {"unlogged-watch-across-handover", run_unlogged_watch_across_handover},
