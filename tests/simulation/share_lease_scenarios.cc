@@ -203,6 +203,25 @@ void run_change_after_sole_writer(Simulation& simulation) {
   test_bed.expect_same_time(test_bed.reader);
 }
 
+// The recall cannot read one set's clock, but no entry changes.
+void run_failed_change_after_sole_writer(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  test_bed.acquire_writer_lease();
+  if (simulation.get_random().generate_bool())
+    test_bed.run_call(
+        test_bed.writer.client.set_attributes(test_bed.directory_id, {.modification_time = 1000}));
+  const std::int64_t expected_time = test_bed.read_status(test_bed.writer).modification_time;
+  simulation.run_for(2s);
+  for (const Node* node : test_bed.get_cluster().list_members(kLeadingSetId))
+    simulation.get_network().isolate(node->get_address());
+  const Location missing_name = test_bed.find_name_on_set(test_bed.directory_id, kLaggingSetId);
+  expect_code(simulation.run_task(test_bed.other_writer.client.unlink(missing_name)), ErrorCode::kNotFound,
+              "unlink");
+  simulation.get_network().heal();
+  expect_true(test_bed.read_status(test_bed.reader).modification_time == expected_time,
+              "a failed unlink changed the modification time");
+}
+
 void run_overlapping_changes_of_sole_writer(Simulation& simulation) {
   ShareTestBed test_bed(simulation);
   test_bed.acquire_writer_lease();
@@ -248,6 +267,7 @@ const DirectedScenarios kScenarios{
     {"change-during-share-lease-acquisition", run_change_during_share_lease_acquisition},
     {"attachment-before-share-lease", run_attachment_before_share_lease},
     {"change-after-sole-writer", run_change_after_sole_writer},
+    {"failed-change-after-sole-writer", run_failed_change_after_sole_writer},
     {"overlapping-changes-of-sole-writer", run_overlapping_changes_of_sole_writer},
     {"share-leases-across-crashes", run_share_leases_across_crashes}};
 

@@ -9,6 +9,7 @@
 #include "server/service/clock_error.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/leases.h"
+#include "state/namespace/logical_clock.h"
 
 namespace shoal {
 namespace {
@@ -163,8 +164,15 @@ Task<> ShareLeases::end_attribute_leases(InodeId directory_id) {
   co_await finished.get_future();
 }
 
-Task<Status> ShareLeases::advance_times(InodeId directory_id, pb::ShareLease lease, Timestamp last_change) {
-  return log_lease(directory_id, std::move(lease), pb::ShareLease::NONE, last_change + kTimeStepNs);
+Task<Status> ShareLeases::remove_unordered_lease(const pb::Attributes& attributes, Timestamp last_change) {
+  const pb::DirectoryState& directory = attributes.directory();
+  const Timestamp timestamp = std::max(last_change, directory.modified_at());
+  const bool has_given_time =
+      timestamp == directory.modified_at() &&
+      attributes.modification_time() != to_file_time(context_.state.get_counters(), timestamp);
+  const bool may_hide_change = timestamp > directory.share_lease().changed_at() && !has_given_time;
+  return log_lease(attributes.inode_id(), directory.share_lease(), pb::ShareLease::NONE,
+                   may_hide_change ? timestamp + kTimeStepNs : 0);
 }
 
 }  // namespace shoal

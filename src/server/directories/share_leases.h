@@ -38,9 +38,9 @@ class ShareLeases {
   bool has_other_writer(InodeId inode_id, std::uint64_t session_id);
   // Ends the lease, or waits for the update that is in progress.
   Task<Status> recall_lease(InodeId directory_id);
-  // Removes `lease`, which is UNORDERED, and advances the times beyond `last_change`, which is the result of
-  // a poll that started under that lease.
-  Task<Status> advance_times(InodeId directory_id, pb::ShareLease lease, Timestamp last_change);
+  // Removes the directory's lease, which is UNORDERED, and advances the times if a change may have followed
+  // it. `last_change` is the result of a poll that started under that lease.
+  Task<Status> remove_unordered_lease(const pb::Attributes& attributes, Timestamp last_change);
 
  private:
   struct Acquisition {
