@@ -52,7 +52,7 @@ Concurrent walks then got a shared fetch (`DirectoryTimeFetcher`), which bounds 
 | Answer `ECHILD` or `ESTALE`, which a walk repeats and `fstat` does not | A repetition looks like the application's next call |
 | Infer a permission check from the preceding LOOKUP | `fstat` can follow any request |
 
-A lease on each set's share of the times would remove the requests for a quiet directory.
+[Share leases](share-leases.md) have since replaced that fetch, and removed the requests for a directory with at most one writer.
 
 ### Telling a permission check from `stat` without tracing
 
