@@ -6,17 +6,17 @@
 |---|---|---|---|
 | A lost overwrite is not reported | `fsck-omits-lost-overwrite` | Clear error | Exactly the overwritten files give `EIO`, with their inodes on either set |
 | A set loses three disks | `lost-set-blocks-volume` | Fixed | Passes, also if the set had the root directory |
-| A set misses another's revival | `isolated-set-misses-revival` | Fixed | The second name is not served before the link count is raised |
+| A set misses another's revival | `isolated-set-misses-revival` | Fixed | The second name is not served before the repair |
 | A revival goes uncounted | `lost-revivals-reuse-inodes`, `revival-with-high-id-counter` | Fixed, with one case open | Freeing no longer depends on a count. New ids exceed every id that a record names, and start at a random offset below 2^33. Open: a release before 0.3.0 revived a set that was then drained. Only an id counter above 2^32 shows that, which a large volume reaches too. So no recovery starts by itself, and `fsck --repair --force` is needed |
 | A file changes before `fsck` | `fsck-omits-changed-files` | Fixed | The mark precedes every client, and writes keep it |
-| A release before 0.3.0 zeroed files | `fsck-omits-earlier-revival` | Fixed | The upgrade's recovery checks the blocks of every large file. It also runs if 0.3.0 has repaired the volume since, unless 0.3.0 revived the same set again |
+| A release before 0.3.0 zeroed files | `fsck-omits-earlier-revival` | Fixed | The upgrade's recovery checks the blocks of every large file. It also runs if 0.3.0 has repaired the volume since |
 | A timed-out write is reported | `fsck-suspects-timed-out-write` | Fixed | Only acknowledged writes count, if the inode's set is intact |
 | A full volume refuses the repair | `full-volume-refuses-repair` | Fixed | The recovery may use the reserve |
 | The status asks for a repair after 8 revivals | `revival-with-high-id-counter` | Fixed | That warning and the adoption of counts are gone |
 | A restore waits for a lost set without slots | `restore-waits-for-empty-set` | Fixed | The unchanged test passes |
-| A revived source waits for its destination | `revived-source-waits-for-destination` | Open: the whole volume now waits | Every recovery needs every set, and the status names the missing one |
-| A revival undoes half of a rename | `revival-splits-rename` | No fix is possible, with one case open | Rename `a` on the intact set to `b`, or to `c`, on the revived one. Once the transaction's records are collected, every surviving disk is the same in both histories, so no server can restore the name. The file is in `/lost+found`, and a directory has one name before any client is served |
-| An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Fixed for revivals | The write time and the epoch of an existing chunk show every loss. A check of all files has no time to compare with, so there it stays a spurious `EIO` that `--accept` ends |
+| A revived source waits for its destination | `revived-source-waits-for-destination` | A clear error, but the whole volume waits | Every recovery needs every set. The status and the calls' errors name the missing one |
+| A revival undoes half of a rename | `revival-splits-rename` | No fix is possible for a lost name | Rename `a` on the intact set to `b`, or to `c`, on the revived one. Once the transaction's records are collected, every surviving disk is the same in both histories, so no server can restore the name. The file is in `/lost+found`, and a directory has one name before any client is served |
+| An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Fixed for revivals | The write time and the epoch of an existing chunk show every loss. For a check of all files, see [below](#a-power-loss-under-load-and-the-open-cases) |
 | A lost write leaves a published file empty | `revival-publishes-empty-file` | Clear error | The library and the mount give `EIO` |
 | Two former members confirm writes | `isolated-former-members-confirm-writes`, `revival-beside-running-members` | Fixed | See [witness-lease.md](witness-lease.md) |
 | All three former members confirm writes | `former-set-reaches-other-set` | Fixed once another set has answered them. Before that, no fix is possible within P6 | A complete set that reaches only one client has the same inputs whether the store and the other sets are down, when it must serve, or have revived it |
@@ -26,7 +26,7 @@
 
 | Verdict | Attempt | Result |
 |---|---|---|
-| A revival undoes half of a rename | Each placement of the inode and the two names | It holds for a lost new name. It holds for two names with the inode on the revived set, where a `link` leaves the same disks. It is refuted for an inode on an intact set: its link count of 1 shows that the revived set's name was removed. That case is open. The repair would have to remove a file's name, and several tests of raised link counts rely on both names |
+| A revival undoes half of a rename | Each placement of the inode and the two names | It holds for a lost new name. It holds for two names with the inode on the revived set, where a `link` leaves the same disks. It is refuted for an inode on an intact set: its link count of 1 shows that the revived set's name was removed. That case is now fixed |
 | A lost change involved no other set | The store's high-water marks, and the later rename of a parent directory | It holds. They can show that something was lost, but not which file |
 | All three former members confirm writes | They reach another set, but not the store | Refuted, and fixed: a complete set asks a witness too. The argument holds until the first answer |
 
@@ -64,7 +64,7 @@ and only the fence of a later incarnation ends that wait. `confirmation-splits-r
 | Question | Options | Choice |
 |---|---|---|
 | Who starts it | `confirm-disks`; the election's log entry | The entry. The set could otherwise free a file before the command reaches the store |
-| Which files are marked | Those of a revival; only those whose records disagree | The latter. By reasoning, the times would mark intact files that were in use at a power loss. So a dropped overwrite of a large file stays open, as does any dropped write of a file with an unfinished one |
+| Which files are marked | Those of a revival; only those whose records disagree | The latter. By reasoning, the times would mark intact files that were in use at a power loss. So a dropped overwrite of a large file stays open, as does a dropped write to a chunk with an unfinished or failed one |
 | A dropped incoming move | Ignore it; adopt it like a revived set | Adopt it, since the recovery waits for an owner of every slot. Not tested |
 
 The cost is that a confirmation without a loss also evicts all clients, and needs the store. Such elections were expected to be rare in the random simulation, but 14 of 150 seeds
@@ -81,3 +81,31 @@ No fix is possible. Two members of a set and a client reach only each other and 
 
 The reachable disks and messages are the same. Only a product without revivals beside silent members could serve in the first history.
 `WitnessLease::is_valid` stays within P6's exception, with one addition: a complete set without slots is no witness, since it may have been removed before the revival.
+
+## A power loss under load, and the open cases
+
+A model that had written none of the code tested the consent for torn frames together with the recovery. Each test below failed before its fix.
+
+| Fault | Test | Fix |
+|---|---|---|
+| A confirmation 60 s after a power loss marked an intact preallocated file. Its inode's set had fenced the interrupted write, whose blocks stayed mapped | `power-loss-marks-intact-files.late` | The inode keeps the chunks of fenced writes, and the check skips only those and the chunks of open writes |
+| A confirmation dropped appends to existing chunks. 12 of 24 files had wrong content without a mark | `confirmation-drops-append` | Its recovery compares the end of each chunk too |
+| That comparison marked a file whose block a hole or a truncation had emptied | `fsck-suspects-intact-files.repair` | A chunk keeps its former end |
+| `confirm-disks` exited with 0 while no member of a group answered | `confirm-disks-misses-silent-group` | It names the group and fails |
+| An inode on an intact set kept its old name | `revival-restores-old-name` | The name is removed if the intact sets' names equal the link count. A check of all files knows no intact set, so it still raises the count |
+| A second revival under 0.3.0 hid an earlier one, and 4 files read as zeros | `fsck-omits-repeated-earlier-revival` | Any earlier revival starts the upgrade's recovery. The cost is one recovery of a volume that 0.3.0 had repaired completely |
+| Calls waited for their whole timeout while a set was missing | `revived-source-waits-for-destination` | The fence names a set that has been silent for 20 s. A call to that set still waits, as does a mutation of which an attempt may have run |
+
+| Still open | Attempt, by reasoning |
+|---|---|
+| A confirmation drops an overwrite | The inode's time is later than its chunks' times in every intact file, so comparing it with the set's last change marks each file in use. The range of the last write is exact, but misses earlier ones. An exact rule needs the last acknowledged chunk time for each set in the inode |
+| A set that was revived before 0.3.0 was drained | A check of all files at every upgrade would find the zeros. It would also stop every upgraded volume, and mark its old files with emptied blocks |
+| A lost overwrite under an earlier release | If the survivor has applied no command of version 3, every chunk without `written_at` could count as later. No record has that fact yet |
+
+| Changed test | Second reading |
+|---|---|
+| Simulation workers reconnect | Weaker: any recovery passed, and its marks were accepted. A recovery now needs a revival, a confirmation or a torn frame, and only a revival's marks are accepted |
+| `power-loss-two-return` | As strict, except that an evicted operation has an unknown outcome |
+| `torn-last-frames` | It repeated the command until a leader existed, which hid the false success. The first success must now suffice |
+| Fixtures that give consent | They cannot detect a needless wait for consent. `PowerLossTest` and `two-damaged-last-frames.single` do |
+| `removal-after-recovery`, `revival-with-high-id-counter`, `isolated-set-misses-revival`, `restore-reuses-revival-number` | They now require that an inode on an intact set has lost its old name. This change has had no second reading |

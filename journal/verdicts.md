@@ -8,29 +8,29 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Row | Verdict | Evidence |
 |---|---|---|
 | Writeback to a full set | Fixed. No bug for cached holes, a long rebuild and another program's files: `msync` gives `ENOSPC` | [space](verdicts-space.md) |
-| A restored virtual machine or disk | Fixed: dropped entries are saved, and a later mark stops a virtual machine. No fix before a mark arrives. Open if only another member's mark is later | [disks](verdicts-disks.md) |
-| A revival undoes half of a rename | Fixed for a directory with two names. No fix for a lost name. Open for two names of an inode on an intact set | [recovery](verdicts-recovery.md) |
+| A restored virtual machine or disk | Fixed: dropped entries are saved, and a later mark stops a virtual machine. No fix before a mark arrives. Open if only another member's mark or a client shows the loss | [disks](verdicts-disks.md), and below |
+| A revival undoes half of a rename | Fixed for two names of a directory or of an inode on an intact set. No fix for other inodes, and for a lost name | [recovery](verdicts-recovery.md) |
 | A set misses another's revival | Fixed | [recovery](verdicts-recovery.md) |
 | A revival goes uncounted | Fixed. Open if it preceded 0.3.0 and the set was drained | [recovery](verdicts-recovery.md) |
 | Two former members confirm writes | Fixed | [recovery](verdicts-recovery.md) |
 | A disk zeroes its last log write | Fixed | [disks](verdicts-disks.md) |
 | Another program exhausts the ballast | Open | [space](verdicts-space.md) |
 | Locks and holes use up the reserve | Fixed | [space](verdicts-space.md) |
-| A revived source waits for its destination | Open: the whole volume now waits for any missing set, which the status names | [recovery](verdicts-recovery.md), and below |
+| A revived source waits for its destination | A clear error on the running sets. The whole volume still waits for any missing set | [recovery](verdicts-recovery.md), and below |
 | A restore waits for a lost set | Fixed | [recovery](verdicts-recovery.md) |
 | A scan stalls after removals | Open, as a delay | [moves](verdicts-moves.md) |
 | `fsck` omits a file that changed after a revival | Fixed | [recovery](verdicts-recovery.md) |
-| A release before 0.3.0 zeroed files | Fixed. Open if the set was drained or revived again | [recovery](verdicts-recovery.md) |
-| `fsck` reports an intact file | Fixed. A check of all files still gives a spurious `EIO` | [recovery](verdicts-recovery.md) |
+| A release before 0.3.0 zeroed files | Fixed. Open if the set was drained | [recovery](verdicts-recovery.md) |
+| `fsck` reports an intact file | Fixed. Open for a block that an earlier release has emptied | [recovery](verdicts-recovery.md) |
 | A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
 | A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
 | *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
-| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Open for a dropped write to a large file | [recovery](verdicts-recovery.md#confirmations) |
+| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Open for a dropped overwrite of a large file | [recovery](verdicts-recovery.md#confirmations) |
 | *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
-| *New:* a degraded set without a witness stops | No fix, without a second reading so far | [recovery](verdicts-recovery.md#a-degraded-set-without-a-witness) |
-| *New:* a move copies a scan's omission | Fixed. For a move that 0.3.0 has handed off, no repair is possible, and an error is open | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
+| *New:* a degraded set without a witness stops | No fix | [recovery](verdicts-recovery.md#a-degraded-set-without-a-witness), and below |
+| *New:* a move copies a scan's omission | Fixed. Open for a move that 0.3.0 has handed off | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
 | *New:* a rebuild copies a scan's omission | Fixed. Open for an outdated value, and during the migration of an earlier format | [moves](verdicts-moves.md) |
 | *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories of one page. Otherwise open | [moves](verdicts-moves.md) |
 
@@ -74,6 +74,10 @@ A model that had written none of these verdicts tried to refute them, by reading
 | A revived source's wait is a clear error | Compared the effects on clients | Refuted: calls still time out, now on every set |
 | No fix for a client that accepts a revoked server | Ask a second server, or require a recent signed list | Stands. The revoked credential can answer twice, and a list that was signed just before the revocation is recent |
 | No fix for `sync` with the barrier | Read `fuse_sync_fs`, and the description of `SB_I_NO_DATA_INTEGRITY` | Stands for kernels with that flag: neither step waits for the mount |
+| No fix for a degraded set without a witness | Take another degraded set, one configuration server or the spares as witnesses | Stands: the other side can revive every degraded set, with a majority of the store and new spares. The same histories exist for a complete set, which serves, so P6's exception only selects between a stop and a loss |
+| No fix for a restored machine before a mark arrives | Looked for evidence outside the servers | Refuted for the client that got the lost acknowledgement, since its requests could carry that log position. Stands for other clients |
+| No repair for a move that 0.3.0 has handed off | Omitted only an inode, a chunk or a narrow entry | Refuted for those: the remaining name, block map or entry count excludes a removal, and the source has the record until its purge. Stands if all of a file's records are omitted |
+| No fix for a revocation that 0.3.0 has stored | Follow the majority of servers | Stands: the revoked credential can run any number of them |
 | A squashed root's `access` is no bug | Read access(2) | Stands: it names servers that map ids, and FUSE |
 
 ## Changed tests

@@ -53,4 +53,12 @@ inline std::uint32_t get_visible_length(const pb::StripeState& stripes, ChunkInd
   return kChunkSize;
 }
 
+// Returns the chunks in which an open or a failed write may have mapped blocks without data.
+inline IntervalSet get_unfinished_chunks(const pb::StripeState& stripes) {
+  IntervalSet indexes(stripes.failed_write_bounds());
+  const IntervalSet open_indexes(stripes.open_writes().written_bounds());
+  for (const Interval& interval : open_indexes.get_intervals()) indexes.add(interval);
+  return indexes;
+}
+
 }  // namespace shoal

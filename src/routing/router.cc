@@ -16,6 +16,8 @@ static_assert(kFirstAttemptTimeout <= kHandleRenewalPeriod);
 constexpr Duration kMaxAttemptTimeout = 30s;
 // A leader that keeps refusing is overloaded, and each retry delays the requests that it has accepted.
 constexpr Duration kFirstOverloadDelay = 20ms;
+// Before a call fails because a recovery cannot continue. It also limits the rate of a caller's retries.
+constexpr Duration kMissingSetWait = 1s;
 
 Channel choose_channel(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   const pb::ReadChunk& read = request.read_chunk();
@@ -61,6 +63,21 @@ Task<> wait_after_overload(EventLoop& loop, Backoff& backoff, const pb::SetReque
   if (remaining_time > 0s && remaining_time < std::min(kMaxOverloadDelay, loop.now() - start_time))
     co_return co_await sleep_for(loop, remaining_time);
   co_await backoff.wait();
+}
+
+// Fails with kTimeout if the recovery that delays a client's request cannot continue.
+Status check_missing_set(const pb::SetRequest& request, const pb::SetResponse& response,
+                         Duration call_duration) {
+  if (response.missing_set_id() == 0 || request.recovery_version() != 0 || call_duration < kMissingSetWait)
+    return {};
+  return make_error(ErrorCode::kTimeout,
+                    "the recovery of the volume waits for replica set {}: start or revive it",
+                    response.missing_set_id());
+}
+
+SetReply make_timeout_reply(SetId set_id, const RouterOptions& options, LeaderLocator& locator) {
+  return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s{}", set_id,
+                               options.request_timeout / 1s, locator.describe_last_failure(set_id)));
 }
 
 Message encode_with_checksum(pb::SetRequest& request, const std::vector<Bytes>& payloads) {
@@ -154,11 +171,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
       co_return make_reply(*eviction_);
     }
     const Duration remaining_time = start_time + options_.request_timeout - loop_.now();
-    if (remaining_time <= 0s) {
-      co_return make_reply(make_error(ErrorCode::kTimeout, "replica set {} did not answer within {} s{}",
-                                      request.set_id(), options_.request_timeout / 1s,
-                                      locator_.describe_last_failure(request.set_id())));
-    }
+    if (remaining_time <= 0s) co_return make_timeout_reply(request.set_id(), options_, locator_);
     if (!address_request(request)) co_return make_reply(ErrorCode::kStaleLayout);
     if (has_only_bound_copies) request.set_leader_token(leader_tokens_[request.set_id()]);
     has_only_bound_copies = request.leader_token() != 0;
@@ -174,13 +187,16 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
     ++statistics_.request_count;
     Message message = encode_with_checksum(request, payloads);
     message.is_independent = is_independent(request);
+    const bool has_earlier_attempt = may_have_run;
     const Status delivery =
         co_await locator_.call_leader(request.set_id(), channel, std::move(message), attempt_timeout,
                                       remaining_time, reply.response, reply.payloads, may_have_run);
+    if (reply.response.missing_set_id() != 0) may_have_run = has_earlier_attempt;
     // A mutation with an unknown outcome can take effect until its deadline, so it must not fail earlier.
-    if (!delivery && session_id_ != 0 && !(may_have_run && is_mutation(request))) {
-      if (const Status access = locator_.check_not_refused(request.set_id()); !access)
-        co_return make_reply(access);
+    if (session_id_ != 0 && !(may_have_run && is_mutation(request))) {
+      const Status access = delivery ? check_missing_set(request, reply.response, loop_.now() - start_time)
+                                     : locator_.check_not_refused(request.set_id());
+      if (!access) co_return make_reply(access);
     }
     check_incarnation(reply);
     observe_clock(reply.response.clock());

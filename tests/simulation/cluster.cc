@@ -187,6 +187,7 @@ Task<> Cluster::accept_torn_frame(Node& node) {
     if (replica.torn_last_index() == 0) co_return;
     pb::NodeRequest request;
     request.set_accept_torn_frame(replica.member_id());
+    has_consent_ |= !node.is_config_server;
     spawn_admin_task(send_request(admin_process_.get_transport(), node.get_address(), request));
   }
 }
@@ -336,7 +337,17 @@ Task<std::vector<WaitingGroup>> Cluster::confirm_disks() {
   // Unlike a new command, this process may hold connections from before a power loss. A call replaces them.
   co_await fetch_node_statuses(admin_->get_transport(), addresses, 10s);
   const ConfirmationOptions options{.accepts_data_loss = [](std::uint64_t /*group_id*/) { return true; }};
+  has_consent_ = true;
   co_return co_await confirm_waiting_disks(admin_->get_transport(), std::move(addresses), options);
+}
+
+bool Cluster::has_revived_set() {
+  const auto is_revived = [](const Node* node) { return node->get_replica_status().revival_version() != 0; };
+  return std::ranges::any_of(list_storage_nodes(), is_revived);
+}
+
+void Cluster::expect_recovery_cause() {
+  expect_true(has_consent_ || has_revived_set(), "a recovery has started without a revival or a consent");
 }
 
 void Cluster::expect_no_divergence() {

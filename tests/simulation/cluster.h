@@ -110,6 +110,9 @@ class Cluster {
   Task<std::size_t> race_changes(std::uint64_t version);
   // As `shoal confirm-disks`.
   Task<std::vector<WaitingGroup>> confirm_disks();
+  bool has_revived_set();
+  // Fails the scenario unless an administrator's consent or a revival explains a recovery.
+  void expect_recovery_cause();
   AdminClient& get_admin() { return *admin_; }
   // Runs `task` in the administrator's process.
   void spawn_admin_task(Task<Status> task) { admin_process_.spawn(std::move(task)); }
@@ -134,6 +137,7 @@ class Cluster {
   ClusterOptions options_;
   std::deque<Node> nodes_;
   std::vector<Address> config_addresses_;
+  bool has_consent_ = false;  // A disk was confirmed, or a storage server's torn frame was accepted.
   std::size_t storage_node_count_ = 0;
   std::size_t added_config_node_count_ = 0;
   simulator::Process& admin_process_;

@@ -721,13 +721,14 @@ void run_removal_after_recovery(Simulation& simulation) {
   bed.test_bed.accept_losses();
   bed.create_file({intact_id, "new"});
   bed.rename_entry({intact_id, "new"}, {intact_id, "replaced"});
-  for (const Location& location :
-       {Location{intact_id, "remote"}, Location{revived_id, "local"}, Location{revived_id, "linked"},
-        Location{revived_id, "removed"}, Location{intact_id, "replaced"}}) {
+  expect_true(bed.run_task(bed.client->unlink({revived_id, "remote"})).code() == ErrorCode::kNotFound,
+              "the inode on the intact set has kept its former name");
+  for (const Location& location : {Location{revived_id, "local"}, Location{revived_id, "linked"},
+                                   Location{revived_id, "removed"}, Location{intact_id, "replaced"}}) {
     bed.expect_success(bed.client->unlink(location), "removing " + location.name);
   }
   const std::vector<Location> kept{
-      {revived_id, "remote"}, {intact_id, "local"}, {revived_id, "replaced"}, {intact_id, "linked"}};
+      {intact_id, "remote"}, {intact_id, "local"}, {revived_id, "replaced"}, {intact_id, "linked"}};
   simulation.run_for(2min);
   bed.cluster.find_leader(1)->machine.crash();
   bed.cluster.start_all_nodes();
@@ -765,15 +766,19 @@ void run_revival_with_high_id_counter(Simulation& simulation) {
   const bool revives_owner = simulation.get_seed() % 2 == 1;
   if (!revives_owner) bed.rename_entry(local, remote);
   bed.stop_survivor(revives_owner ? 2 : 1);
-  bed.rename_entry(revives_owner ? local : remote, revives_owner ? remote : local);
+  const Location& source = revives_owner ? local : remote;
+  const Location& destination = revives_owner ? remote : local;
+  bed.rename_entry(source, destination);
   simulation.run_for(10s);
   bed.revive_set();
 
   bed.test_bed.accept_losses();
-  bed.expect_success(bed.client->unlink(local), "removing one of two names");
+  // The recovery removes the old name of an inode on an intact set.
+  expect_code(bed.run_task(bed.client->unlink(source)), revives_owner ? ErrorCode::kOk : ErrorCode::kNotFound,
+              "removing the old name");
   simulation.run_for(2min);
-  bed.expect_content({remote});
-  bed.expect_success(bed.client->unlink(remote), "removing the last name");
+  bed.expect_content({destination});
+  bed.expect_success(bed.client->unlink(destination), "removing the last name");
   simulation.run_for(2min);
   const FsckReport report = bed.check_volume();
   expect_true(report.is_clean() && report.file_count == 0, "after the removals: fault_count={} file_count={}",

@@ -170,8 +170,10 @@ void TestBed::verify_convergence() {
   // Servers measure their free space periodically.
   simulation_.run_for(2 * cluster_.get_options().storage.reclaim_interval);
   if (cluster_.wait_until_healthy().volume().incarnation().id() != incarnation_id_) {
+    cluster_.expect_recovery_cause();
     wait_for_recovery();
-    accept_losses();
+    // A simulated consent loses nothing, so its recovery must mark no file.
+    if (cluster_.has_revived_set()) accept_losses();
   }
   driver_.forbid_errors();
   run_burst(5);

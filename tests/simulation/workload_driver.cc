@@ -110,6 +110,7 @@ Task<> WorkloadDriver::run_worker(Worker& worker, OperationExecutor& executor) {
 }
 
 Task<> WorkloadDriver::reconnect_worker(Client& client) {
+  cluster_.expect_recovery_cause();
   EventLoop& loop = client.get_router().get_loop();
   Worker& worker = *std::ranges::find_if(workers_, [&loop](const Worker& candidate) {
     return &candidate.machine.get_process().get_loop() == &loop;

@@ -9,6 +9,8 @@ constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryDelay = 200ms;
 // Allows for a clock that runs 10% slower than this one.
 constexpr Duration kWitnessLeaseWait = kWitnessLeaseTerm * 9 / 8;
+// Longer than an election or a restart, for which clients keep waiting.
+constexpr Duration kMissingSetTimeout = 20s;
 constexpr std::size_t kMaxConcurrentRequestCount = 64;
 
 }  // namespace
@@ -62,6 +64,7 @@ void RecoveryRunner::follow_configuration() {
   task_.cancel_all();
   incarnation_ = volume.incarnation();
   last_failure_.clear();
+  silent_since_.clear();
   task_.spawn(run_attempts());
 }
 
@@ -121,7 +124,21 @@ Task<Status> RecoveryRunner::run_attempt() {
   co_return co_await finish_phase(pb::Recovery::RESUMING);
 }
 
+SetId RecoveryRunner::find_missing_set() const {
+  for (const auto& [set_id, start_time] : silent_since_) {
+    const pb::SetRecord* set = configuration_.find_set(set_id);
+    // A revived set is silent until it has copied its data to a spare, which needs no administrator.
+    if (set != nullptr && set->revival().version() <= set->converged_version() &&
+        transport_.get_loop().now() - start_time >= kMissingSetTimeout) {
+      return set_id;
+    }
+  }
+  return 0;
+}
+
 Task<Result<Duration>> RecoveryRunner::send_incarnation(pb::SetIncarnation order) {
+  const MonotonicTime send_time = transport_.get_loop().now();
+  order.set_missing_set_id(find_missing_set());
   VolumeLayout layout = configuration_.get_layout();
   Router router(transport_, layout, {.request_timeout = kRequestTimeout});
   const std::vector<SetId> set_ids = layout.list_current_sets();
@@ -132,6 +149,12 @@ Task<Result<Duration>> RecoveryRunner::send_incarnation(pb::SetIncarnation order
   for (const SetId set_id : set_ids) calls.push_back(router.call_set(set_id, request));
   const std::vector<SetReply> replies =
       co_await await_all(transport_.get_loop(), std::move(calls), kMaxConcurrentRequestCount);
+  std::map<SetId, MonotonicTime> silent_since;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    if (replies[index].get_code() == ErrorCode::kTimeout)
+      silent_since.insert(*silent_since_.try_emplace(set_ids[index], send_time).first);
+  }
+  silent_since_ = std::move(silent_since);
   Duration cache_lifetime{};
   for (std::size_t index = 0; index < replies.size(); ++index) {
     if (const Status status = replies[index].get_status(); !status) {

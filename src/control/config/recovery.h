@@ -39,6 +39,8 @@ class RecoveryRunner {
  private:
   Task<> run_attempts();
   Task<Status> run_attempt();
+  // Returns SetIncarnation.missing_set_id.
+  [[nodiscard]] SetId find_missing_set() const;
   // Calls every set. Returns the time for which a client may answer calls from its caches.
   Task<Result<Duration>> send_incarnation(pb::SetIncarnation order);
   Task<Status> finish_phase(pb::Recovery::Phase finished_phase);
@@ -49,6 +51,7 @@ class RecoveryRunner {
   RepairFunction repair_volume_;
   pb::VolumeIncarnation incarnation_;  // Of the recovery that task_ runs.
   std::string step_ = "starting";
+  std::map<SetId, MonotonicTime> silent_since_;  // The sets for which the last SetIncarnation timed out.
   std::string last_failure_;
   TaskScope task_;
 };

@@ -16,6 +16,7 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  leader.missing_set_id = call.request.set_incarnation().missing_set_id();
   if (call.request.set_incarnation().skips_revived_set() && leader.context.is_awaiting_recovery())
     co_return {};
   // The command logs the layout's revival count, which ends the attachments of the lost history.

@@ -60,6 +60,7 @@ class SetLeader {
   LeaderContext context;
   HolderConnections& holder_connections;
   WitnessLease witness_lease{context};
+  SetId missing_set_id = 0;  // From the last SetIncarnation.
   RequestGate gate;
   FileUseLog file_uses;
   LeaseLog lease_log{context};

@@ -124,7 +124,7 @@ class ReplicaSetService final : public SetService {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
     SetStatistics statistics{
         .outgoing_move_epoch = outgoing ? outgoing->move().epoch() : 0,
-        .revival_count = count_revivals(machine_.get_state().get_counters(), layout_),
+        .revival_count = count_revivals(machine_.get_state().get_counters()),
         .stale_layout_count = stale_layout_count_,
         .exported_bytes = exported_bytes_ + (leader_ ? leader_->move_sender.get_exported_bytes() : 0)};
     if (leader_) statistics.relayed_set_ids = leader_->context.router.list_relayed_sets();
@@ -284,6 +284,8 @@ class ReplicaSetService final : public SetService {
     if (status.code() == ErrorCode::kNotLeader && is_for_this_set(request)) {
       reply.response.set_leader_address(log_.get_leader_address());
     }
+    if (status.code() == ErrorCode::kUnavailable && leader_ && leader_->context.is_fenced())
+      reply.response.set_missing_set_id(leader_->missing_set_id);
     send_reply(context, reply);
   }
 

@@ -34,8 +34,13 @@ Status modify_chunk(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, std::ui
 }
 
 void apply_truncations(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, const pb::StripeState& stripes) {
-  clear_range(state, chunk_id, chunk,
-              {get_visible_length(stripes, chunk_id.second, chunk.data_epoch()), kChunkSize});
+  const std::uint32_t visible_length = get_visible_length(stripes, chunk_id.second, chunk.data_epoch());
+  if (state.command_version >= 3) {
+    std::uint32_t end = chunk.former_end();
+    for (const pb::Extent& extent : chunk.extents()) end = std::max(end, extent.offset() + extent.length());
+    chunk.set_former_end(std::min(end, visible_length));
+  }
+  clear_range(state, chunk_id, chunk, {visible_length, kChunkSize});
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
 }
 

@@ -50,6 +50,19 @@ void fence_open_writes(pb::StripeState& stripes, std::uint64_t file_size) {
   stripes.clear_open_writes();
 }
 
+// Adds the chunks of the open writes to failed_write_bounds, and removes those beyond `file_size`.
+void record_failed_writes(const SetState& state, pb::StripeState& stripes, std::uint64_t file_size) {
+  if (state.command_version < 3) return;
+  const IntervalSet indexes = get_unfinished_chunks(stripes);
+  const ChunkIndex end_index = file_size == 0 ? 0 : get_chunk_index(file_size - 1) + 1;
+  stripes.clear_failed_write_bounds();
+  for (const Interval& interval : indexes.get_intervals()) {
+    if (interval.begin >= end_index) break;
+    add_interval(*stripes.mutable_failed_write_bounds(), {interval.begin, std::min(interval.end, end_index)},
+                 kMaxFencedIntervalCount);
+  }
+}
+
 void open_write(SetState& state, pb::Attributes& attributes, const pb::ReserveChunks& request) {
   pb::OpenWrites& writes = *attributes.mutable_stripes()->mutable_open_writes();
   if (writes.count() == 0) {
@@ -108,6 +121,7 @@ Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64
   truncation.set_epoch(stripes.data_epoch());
   truncation.set_size(size);
   SHOAL_TRY(remove_blocks(state, attributes, size, kMaxFileSize));
+  record_failed_writes(state, stripes, size);
   if (stripes.has_open_writes()) fence_open_writes(stripes, attributes.size());
   state.store.put(make_key(Table::kTruncated, attributes.inode_id()), {});
   return {};

@@ -144,6 +144,12 @@ Task<std::vector<WaitingGroup>> confirm_waiting_disks(Transport& transport, std:
     }
   }
   std::vector<WaitingGroup> groups;
+  for (const std::uint64_t group_id : options.group_ids) {
+    if (group_id == kAnyGroupId ? !members_by_group.empty() : members_by_group.contains(group_id)) continue;
+    groups.push_back(
+        {.group_id = group_id,
+         .status = Error{ErrorCode::kUnavailable, "no member answers: start them, and repeat the command"}});
+  }
   for (const auto& [group_id, members] : members_by_group) {
     if (!is_waiting(members)) continue;
     WaitingGroup& group = groups.emplace_back(

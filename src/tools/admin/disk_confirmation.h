@@ -13,13 +13,16 @@
 
 namespace shoal {
 
+// Stands for the configuration store, whose group id only its members know.
+constexpr std::uint64_t kAnyGroupId = 0;
+
 struct RunningMember {
   Address address;
   std::string name;
   pb::ReplicaStatus replica;
 };
 
-// A group that has no leader, and a member without proof of its disk.
+// A group that has no leader, and a member without proof of its disk or no running member.
 struct WaitingGroup {
   std::uint64_t group_id = 0;
   std::vector<RunningMember> members;
@@ -33,6 +36,8 @@ struct ConfirmationOptions {
   std::function<bool(std::uint64_t group_id)> accepts_data_loss;
   // The disks of the servers that are known to run. A server's own answer takes precedence.
   std::map<Address, std::uint64_t> live_member_ids;
+  // The groups that are known to exist. One without a running member is reported, with an error.
+  std::vector<std::uint64_t> group_ids{};
 };
 
 // Confirms no disk that is known to have lost data, and none in a group that would gain nothing from it.

@@ -170,14 +170,13 @@ Task<Status> show_counters(const AdminContext& context) {
 
 Task<> confirm_groups(const AdminContext& context, const ConfirmationArguments& arguments,
                       std::vector<Address> addresses, bool is_store, Json& results,
-                      std::map<Address, std::uint64_t> live_member_ids) {
+                      ConfirmationOptions options) {
   const auto is_selected = [&](std::uint64_t group_id) {
     return arguments.selects_group(is_store ? kStoreName : std::to_string(group_id));
   };
-  const auto accepts_data_loss = [&](std::uint64_t group_id) {
+  options.accepts_data_loss = [&](std::uint64_t group_id) {
     return arguments.accepts_data_loss && !arguments.is_dry_run && is_selected(group_id);
   };
-  const ConfirmationOptions options{accepts_data_loss, std::move(live_member_ids)};
   auto groups = co_await confirm_waiting_disks(context.client.get_transport(), std::move(addresses), options);
   for (WaitingGroup& group : groups) {
     if (!is_selected(group.group_id)) continue;
@@ -195,17 +194,20 @@ Task<> confirm_groups(const AdminContext& context, const ConfirmationArguments& 
 // The store comes first, because it may be the only source of the storage servers' addresses.
 Task<Status> confirm_disks(const AdminContext& context, const ConfirmationArguments& arguments) {
   Json results = Json::array();
-  std::map<Address, std::uint64_t> live_member_ids;
+  ConfirmationOptions options;
+  options.group_ids.push_back(kAnyGroupId);
   co_await context.client.discover_store();
   co_await confirm_groups(context, arguments, context.client.get_config_addresses(), /*is_store=*/true,
-                          results, live_member_ids);
+                          results, options);
   const Result<pb::ClusterStatus> status = co_await fetch_status(context);
   if (status) {
     for (const pb::ServerStatus& server : status->servers()) {
-      if (server.is_alive()) live_member_ids[server.server().address()] = server.server().member_id();
+      if (server.is_alive()) options.live_member_ids[server.server().address()] = server.server().member_id();
     }
+    options.group_ids.clear();
+    for (const pb::SetStatus& set : status->sets()) options.group_ids.push_back(set.id());
     co_await confirm_groups(context, arguments, list_server_addresses(*status), /*is_store=*/false, results,
-                            live_member_ids);
+                            options);
   } else if (results.empty()) {
     co_return status.error();
   }

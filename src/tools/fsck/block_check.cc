@@ -11,9 +11,11 @@ namespace {
 Task<Result<bool>> has_short_chunk(Router& router, const pb::Attributes& attributes, BlockRange blocks,
                                    bool checks_all_chunks) {
   const std::uint64_t end = std::min(blocks.end, count_file_blocks(attributes.size())) * kFileBlockSize;
+  const IntervalSet unfinished_indexes = get_unfinished_chunks(attributes.stripes());
   for (std::uint64_t offset = std::max(blocks.begin * kFileBlockSize, kChunkSize); offset < end;) {
     const ChunkIndex index = get_chunk_index(offset);
     offset = std::min(end, get_chunk_start(index) + kChunkSize);
+    if (unfinished_indexes.contains(index)) continue;
     const std::string key = make_chunk_key(attributes.inode_id(), index);
     SHOAL_CO_ASSIGN(
         const pb::SetResponse page,
@@ -21,7 +23,8 @@ Task<Result<bool>> has_short_chunk(Router& router, const pb::Attributes& attribu
     pb::Chunk chunk;
     if (page.records().empty() || !chunk.ParseFromString(page.records(0).value())) co_return true;
     if (chunk.written_at() != 0 && !checks_all_chunks) continue;
-    if (get_data_end(index, chunk) <= offset - kFileBlockSize) co_return true;
+    const std::uint64_t former_end = get_chunk_start(index) + chunk.former_end();
+    if (std::max(get_data_end(index, chunk), former_end) <= offset - kFileBlockSize) co_return true;
   }
   co_return false;
 }

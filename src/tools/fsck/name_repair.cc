@@ -7,6 +7,7 @@
 #include "client/names/lookup.h"
 #include "client/names/steps.h"
 #include "tools/fsck/namespace_check.h"
+#include "tools/fsck/volume_reader.h"
 
 namespace shoal::fsck {
 namespace {
@@ -53,6 +54,12 @@ Task<Status> lock_unchanged_inode(Transaction& transaction, pb::Step step, const
   co_return is_unchanged ? Status() : ErrorCode::kStaleHandle;
 }
 
+// Prepares steps that change only the change time, so that a former leader's repair cannot also succeed.
+Task<Status> advance_change_time(Transaction& transaction, const MisnamedInode& inode) {
+  SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode), inode));
+  co_return co_await transaction.prepare(make_drop_link(inode.inode_id));
+}
+
 class NameRepair {
  public:
   NameRepair(const RepairRequest& request, const RouterOptions& options)
@@ -61,6 +68,8 @@ class NameRepair {
   Task<Status> run_passes(FsckOptions options) {
     SHOAL_CO_TRY(co_await client_.connect(options.settle_timeout));
     session_.layout = request_.recorded_layout;
+    SHOAL_CO_ASSIGN(const SetDescriptions descriptions, co_await describe_sets(session_.router));
+    revived_slots_ = get_revived_slots(descriptions);
     options.count_records = [this](std::size_t record_count) {
       record_count_ += record_count;
       report_progress();
@@ -78,7 +87,7 @@ class NameRepair {
       for (const InodeId directory_id : report.lost_wide_directory_ids)
         SHOAL_CO_TRY(co_await repair_wide_entries(directory_id));
       // Link counts prevent the loss of files, and do not depend on /lost+found.
-      if (!needs_pass_) SHOAL_CO_TRY(co_await raise_link_counts(report));
+      if (!needs_pass_) SHOAL_CO_TRY(co_await repair_link_counts(report));
       if (needs_pass_) continue;
       SHOAL_CO_TRY(co_await repair_entries(report));
     } while (needs_pass_);
@@ -169,10 +178,10 @@ class NameRepair {
     co_return {};
   }
 
-  Task<Status> raise_link_counts(const FsckReport& report) {
+  Task<Status> repair_link_counts(const FsckReport& report) {
     std::vector<Task<Status>> repairs;
     for (const MisnamedInode& inode : report.misnamed_inodes) {
-      if (inode.lacks_links()) repairs.push_back(raise_link_count(inode));
+      if (inode.lacks_links()) repairs.push_back(repair_link_count(inode));
     }
     return run_concurrently(std::move(repairs));
   }
@@ -204,6 +213,42 @@ class NameRepair {
     co_return {};
   }
 
+  // If intact sets hold the inode and a name for each of its links, a rename or an unlink has removed its
+  // other names. Otherwise any of them may be current.
+  Task<Status> repair_link_count(const MisnamedInode& inode) {
+    if (request_.recovery.checks_all_files() || inode.link_count == 0 ||
+        revived_slots_.contains(get_slot(inode.inode_id))) {
+      co_return co_await raise_link_count(inode);
+    }
+    std::vector<Location> revived_locations;
+    for (const auto& [directory_id, name] : inode.names) {
+      const Location location{directory_id, name};
+      SHOAL_CO_ASSIGN(const auto directory, co_await fetch_stored_attributes(session_.router, directory_id));
+      if (!directory) co_return co_await raise_link_count(inode);
+      const bool is_wide = directory->directory().spread() == pb::SPREAD_WIDE;
+      if (revived_slots_.contains(get_slot(is_wide ? hash_name(directory_id, name) : directory_id)))
+        revived_locations.push_back(location);
+    }
+    if (inode.names.size() - revived_locations.size() != inode.link_count)
+      co_return co_await raise_link_count(inode);
+    for (const Location& location : revived_locations) SHOAL_CO_TRY(co_await remove_name(inode, location));
+    co_return {};
+  }
+
+  Task<Status> remove_name(const MisnamedInode& inode, const Location& location) {
+    const auto plan = [&](Transaction& transaction) -> Task<Status> {
+      transaction.set_decision_slot(get_slot(inode.inode_id));
+      SHOAL_CO_TRY(co_await advance_change_time(transaction, inode));
+      SHOAL_CO_TRY(co_await transaction.prepare(
+          make_checked_removal(session_.make_entry_name(location), inode.inode_id)));
+      co_return co_await transaction.commit({});
+    };
+    SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
+    record_repair(fmt::format("removed the former name \"{}\" of inode {} from directory {}",
+                              escape_name(location.name), inode.inode_id, location.directory_id));
+    co_return {};
+  }
+
   Task<Status> raise_link_count(const MisnamedInode& inode) {
     const std::size_t added_count = std::min(inode.names.size() - inode.link_count, kMaxRepairedLinkCount);
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
@@ -224,9 +269,7 @@ class NameRepair {
     SHOAL_CO_ASSIGN(const auto locations, co_await find_unused_names(inode.inode_id, added_count));
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
-      // These two steps only advance the change time, so a former leader's repair cannot also succeed.
-      SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction, make_add_link(inode), inode));
-      SHOAL_CO_TRY(co_await transaction.prepare(make_drop_link(inode.inode_id)));
+      SHOAL_CO_TRY(co_await advance_change_time(transaction, inode));
       for (const Location& location : locations) {
         SHOAL_CO_TRY(co_await transaction.prepare(
             make_insert_entry(session_.make_entry_name(location), inode.inode_id, inode.file_type)));
@@ -419,6 +462,7 @@ class NameRepair {
   const RepairRequest& request_;
   Client client_;
   Session session_;  // For the transactions that no operation of a Client runs.
+  SlotSet revived_slots_;
   InodeId lost_and_found_id_ = 0;
   std::string lost_and_found_name_;
   // For each misnamed directory of the current pass, the directories that have an entry for it.

@@ -29,13 +29,10 @@ bool has_unfinished_write(const pb::StripeState& stripes) {
 class SuspectMarker {
  public:
   SuspectMarker(Session& session, const RepairRequest& request, const SetDescriptions& descriptions)
-      : session_(session), request_(request) {
+      : session_(session), request_(request), revived_slots_(get_revived_slots(descriptions)) {
     for (const auto& [set_id, description] : descriptions) {
-      if (!description.identity().has_lost_after()) continue;
-      lost_after_ = std::min(lost_after_, description.identity().lost_after());
-      for (const pb::SlotAssignment& assignment : description.identity().assignments()) {
-        if (assignment.set_id() == set_id) revived_slots_.add(Interval{assignment.begin(), assignment.end()});
-      }
+      if (description.identity().has_lost_after())
+        lost_after_ = std::min(lost_after_, description.identity().lost_after());
     }
   }
 
@@ -148,17 +145,15 @@ class SuspectMarker {
   Task<Status> check_striped_file(pb::Attributes attributes) {
     const pb::StripeState& stripes = attributes.stripes();
     const bool is_inode_revived = is_revived(attributes.inode_id());
-    // A power loss leaves unfinished writes, whose blocks may lack data.
-    if (lost_after_ == kNoKnownLoss && !request_.recovery.checks_all_files() && has_unfinished_write(stripes))
-      co_return {};
     const Timestamp changed_at =
         stripes.chunks_changed_at() != 0 ? stripes.chunks_changed_at() : get_inode_version(attributes);
     bool is_suspect = (changed_at > lost_after_ && has_revived_chunk(attributes)) ||
-                      (is_inode_revived && has_unfinished_write(stripes));
-    if (!is_suspect && (is_inode_revived || request_.recovery.checks_all_files() ||
-                        (lost_after_ == kNoKnownLoss && has_revived_chunk(attributes)))) {
-      SHOAL_CO_ASSIGN(is_suspect, co_await has_block_without_data(session_.router, attributes,
-                                                                  request_.recovery.checks_all_files()));
+                      (is_inode_revived && lost_after_ != kNoKnownLoss && has_unfinished_write(stripes));
+    const bool checks_all_chunks = request_.recovery.checks_all_files() ||
+                                   (lost_after_ == kNoKnownLoss && has_revived_chunk(attributes));
+    if (!is_suspect && (is_inode_revived || checks_all_chunks)) {
+      SHOAL_CO_ASSIGN(is_suspect,
+                      co_await has_block_without_data(session_.router, attributes, checks_all_chunks));
     }
     if (!is_suspect) co_return {};
     co_return co_await mark_file(attributes.inode_id(), /*chunk_count=*/0);

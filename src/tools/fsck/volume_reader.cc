@@ -70,6 +70,17 @@ Task<Result<SetDescriptions>> describe_sets(Router& router) {
   co_return descriptions;
 }
 
+SlotSet get_revived_slots(const SetDescriptions& descriptions) {
+  SlotSet slots;
+  for (const auto& [set_id, description] : descriptions) {
+    if (!description.identity().has_lost_after()) continue;
+    for (const pb::SlotAssignment& assignment : description.identity().assignments()) {
+      if (assignment.set_id() == set_id) slots.add(Interval{assignment.begin(), assignment.end()});
+    }
+  }
+  return slots;
+}
+
 Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
                          std::span<const Table> tables) {
   std::vector<Task<Status>> scans;

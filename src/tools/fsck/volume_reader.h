@@ -20,6 +20,9 @@ RouterOptions make_router_options(const VolumeLayout& layout, Duration request_t
 
 Task<Result<SetDescriptions>> describe_sets(Router& router);
 
+// Returns the slots of the sets that may have lost changes since the last recovery.
+SlotSet get_revived_slots(const SetDescriptions& descriptions);
+
 // The tables that hold files, directories and intents.
 constexpr std::array kScannedTables = {Table::kBlob,     Table::kBlockRange, Table::kChunk,
                                        Table::kWidening, Table::kInode,      Table::kNarrowEntry,

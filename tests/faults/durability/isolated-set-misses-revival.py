@@ -1,5 +1,5 @@
 """Set 1 is down while set 2 is revived, and returns while the store is down. The revival gives a file two names and one
-link. Set 2 must not serve the second name before the recovery. Afterwards, one name must survive the other's removal.
+link. Set 2 must not serve the second name before the recovery. Afterwards, the file must keep only its new name.
 With --control, the store runs.
 """
 # Properties: seconds=75
@@ -38,9 +38,10 @@ def check_promise():
     if (result := client.unlink(intact)) != -errno.ESHUTDOWN:
         return f"a client from before the revival was not evicted: {result=}"
     client = cluster.connect_client()
-    require(client.unlink(intact) == 0, "unlink failed")
+    if (result := client.unlink(revived)) != -errno.ENOENT:
+        return f"the recovery has kept the old name: {result=}"
     time.sleep(42)  # The grace period of an unlinked file is 34 s.
-    result = client.read_file(revived)
+    result = client.read_file(intact)
     return result != b"content" and f"the remaining name is unreadable: {result=}"
 
 

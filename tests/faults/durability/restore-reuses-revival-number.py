@@ -3,6 +3,7 @@ set 2 is revived before set 1 starts. The removal of one of a file's two names m
 With --control, set 1 runs during the restore.
 """
 # Properties: seconds=75
+import errno
 import time
 
 from harness import IS_CONTROL, Cluster, require, require_within, run_test
@@ -36,7 +37,9 @@ def check_promise():
 
     cluster.run_checked("fsck", "--accept", "/")
     client = cluster.connect_client()
-    require(all(client.unlink(old) == 0 for old, _ in pairs), "unlink failed")
+    # The recovery removes the old names of the inodes on set 1.
+    results = [client.unlink(old) for old, _ in pairs]
+    require(results == [-errno.ENOENT, 0] * 2, f"unlink gave {results=}")
     time.sleep(42)  # The grace period of an unlinked file is 34 s.
     results = [client.read_file(new) for _, new in pairs]
     return set(results) != {CONTENT} and f"the remaining names are unreadable: {results=}"

@@ -1,9 +1,10 @@
 """The source of a move is revived while the destination is down. The status must name that set, no client may be
-served until it returns, and the move must then finish.
+served until it returns, calls must fail before their timeout, and the move must then finish.
 With --control, the destination keeps running.
 """
-# Properties: seconds=25
+# Properties: seconds=45
 import errno
+import time
 
 from harness import (
     IS_CONTROL,
@@ -40,6 +41,13 @@ def check_promise():
             return "the status does not name the set for which the recovery waits"
         if (result := cluster.connect_client("3s").publish_file("/file")) != -errno.ETIMEDOUT:
             return f"the revived source served a client before the recovery: {result=}"
+        client = cluster.connect_client("120s")
+        for max_duration in (60, 10):  # The first call waits until the set counts as missing.
+            start_time = time.monotonic()
+            result, message = client.publish_file("/file"), client.library.get_last_error()
+            duration = time.monotonic() - start_time
+            if result != -errno.ETIMEDOUT or "waits for replica set 2" not in message or duration > max_duration:
+                return f"a call gave {result=} {message=} after {duration:.1f} s"
 
     for name in stopped_names:
         cluster[name].start()

@@ -1,9 +1,11 @@
 """A hole or a truncation removes all bytes of a partly written block. fsck must be clean after a lossless revival.
 
-With --control, there is no revival. In either case fsck must be clean once the files have been accepted.
+With --repair, a check of all files replaces the revival. With --control, there is neither.
+In each case fsck must be clean once the files have been accepted.
 """
-# Properties: seconds=15
+# Properties: seconds=15 variant=repair
 import os
+import sys
 
 from harness import IS_CONTROL, MIB, Cluster, make_directory_on_set, require, run_test, wait_until
 
@@ -27,7 +29,9 @@ def check_fsck():
     contents = {path: client.read_file(path) for path in (punched, truncated)}
     require(wait_until(lambda: cluster.run_admin("fsck", "--require-all-replicas").returncode == 0, 60),
             "fsck is not clean before the revival")
-    if not IS_CONTROL:
+    if "--repair" in sys.argv:
+        cluster.run_admin("fsck", "--repair", "--force")
+    elif not IS_CONTROL:
         survivor, *lost_members = [cluster[name] for name in cluster.list_members(2)]
         cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(), "the revived set is not healthy")

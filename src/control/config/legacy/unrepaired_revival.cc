@@ -18,8 +18,7 @@ bool has_unrepaired_revival(const ServerMonitor& monitor) {
     revival_count = std::max(revival_count, std::min(reported_count, max_reported_count));
     max_reported_count = std::max(max_reported_count, reported_count);
   }
-  const VolumeLayout& layout = configuration.get_layout();
-  return std::max(revival_count, layout.get_revival_count()) > layout.get_repaired_revival_count();
+  return revival_count != 0 || configuration.get_layout().get_revival_count() != 0;
 }
 
 }  // namespace shoal

@@ -5,7 +5,8 @@
 
 namespace shoal {
 
-// True if an earlier release revived a set, and neither its repair nor a recovery has followed.
+// True if an earlier release revived a set, and no recovery has followed. The repair of 0.3.0 does not count:
+// it checked only the content that a set's last revival could have lost.
 bool has_unrepaired_revival(const ServerMonitor& monitor);
 
 }  // namespace shoal
