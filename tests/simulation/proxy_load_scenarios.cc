@@ -149,6 +149,22 @@ void run_proxied_directory_move(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The announcement of the reader's own rmdir reaches its proxy from a server, with the reader's session id.
+void run_recall_after_relayed_move(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(ProxyTestBed::kProxyId);
+  const Location location{test_bed.create_unrecorded_directory(), "removed"};
+  const InodeId removed_id =
+      expect_value(simulation.run_task(test_bed.get_client().create(location, {.mode = S_IFDIR | 0755})),
+                   "mkdir")
+          .inode_id;
+  test_bed.acquire_lease(reader, removed_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  expect_value(simulation.run_task(reader.client.remove_directory(location)), "rmdir");
+  test_bed.change_mode(test_bed.directory_id, 300ms);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
 void run_evicted_proxy_client(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(ProxyTestBed::kProxyId);
@@ -177,6 +193,7 @@ void run_disconnected_proxy_client(Simulation& simulation) {
 const DirectedScenarios kScenarios{{"disconnected-proxy-client", run_disconnected_proxy_client},
                                    {"known-path-after-pause", run_known_path_after_pause},
                                    {"private-task-directory", run_private_task_directory},
+                                   {"recall-after-relayed-move", run_recall_after_relayed_move},
                                    {"popular-file", run_popular_file},
                                    {"proxied-directory-move", run_proxied_directory_move},
                                    {"evicted-proxy-client", run_evicted_proxy_client}};

@@ -7,11 +7,12 @@
 
 namespace shoal {
 
-// Channel::kStream carries no push, and Channel::kBulk delays one.
+// Channel::kStream carries no push, and Channel::kBulk delays one. A relay_move has a client's session id,
+// but comes from a server.
 void HolderConnections::record_request(ConnectionId connection_id, const pb::SetRequest& request,
                                        bool has_payloads) {
   const std::uint64_t session_id = get_sender_id(request);
-  if (session_id == 0 || request.has_read_blobs() || request.has_write_chunk() ||
+  if (session_id == 0 || request.has_relay_move() || request.has_read_blobs() || request.has_write_chunk() ||
       request.read_chunk().chunk_index() != 0)
     return;
   auto& [known_id, has_unanswered_push] = links_[session_id];
