@@ -48,19 +48,21 @@ tell a file that a cut-off mount has just opened from one that nobody has opened
 | Longest stall, ms | Before | After |
 |---|---|---|
 | `SIGKILL` of a leader, alternating runs | 1,329, 1,546, 1,671 | 507, 545, 653 |
-| The same, other runs | 1,433 | 346, 419, 513, 563, 620, 658, 760 |
-| `SIGSTOP` | 1,836 | 822 |
-| `SIGTERM` | 1,159 | 281 |
-| Growth | 994 | 227 |
+| The same, other runs | 1,433 | 346, 382, 419, 432, 513, 563, 620, 658, 760, 1,675 |
+| `SIGSTOP` | 1,836 | 574, 661, 724, 822 |
+| `SIGTERM` | 1,159 | 116 to 622 in 16 runs |
+| Growth | 994 | 227, 383, 545, 833 |
 | No injected event | 1,078 | 231 |
 
 The targets of 0.3 s after a kill and 0.6 s for a silent leader are missed. The longest stall is usually a publish, which consists of several calls, and it grows with the load.
-Two runs had an `rmdir` of 0.51 s, one of them on an idle machine. Its cause is unknown. The alternating runs had 1,593 to 2,551 operations a second, against 2,050 to 2,598 before.
+The stall of 1,675 ms is unexplained. The table precedes the fix of the lost recalls below. After it, one run each of a kill, `SIGSTOP`, `SIGTERM` and growth gave 370, 531, 312 and 746 ms.
+The alternating runs had 1,593 to 2,551 operations a second, against 2,050 to 2,598 before.
 
 In the simulator, 100 unchanged open files cost one renewal a second. The unlink of a shared file returns 0.13 to 0.16 s after its leader's kill.
 Counting distinct readers alone, in a prototype, removed the wait for proxies and left stalls of 1.2 to 1.9 s. The watch records were not timed alone.
 
 ## Wrong guesses
 
+- A session id in a request does not prove that the session sent it. `relay_move` carries one between servers, so recalls went to a server's connection, and an `rmdir` often waited 0.5 s for their repetition.
 - The scenario for a renewal at a slot's former owner passed without its rule three times. The drained source set was probably removed before the renewal arrived: delaying the destination's reply made 39 of 40 seeds fail.
 - `deposed-proxy` stopped detecting a missing leadership check, because the successor's recall now reaches the reader. It blocks those links.
