@@ -15,6 +15,7 @@ void add_step_keys(const pb::Step& step, ShortLeaseKeys& keys) {
   if (const pb::EntryName* name = find_entry_name(step)) {
     add_key(make_short_lease_key(name->directory_id(), name->name()), keys);
     if (!name->wide()) add_key(name->directory_id(), keys);
+    if (step.remove_entry().updates_change_time()) add_key(step.remove_entry().removed_inode_id(), keys);
     return;
   }
   for (const InodeId inode_id :

@@ -90,6 +90,8 @@ class Rename {
 
   Task<Status> rename_in_parallel(Transaction& transaction, pb::Step remove, pb::Step insert) {
     remove.mutable_remove_entry()->set_removed_inode_id(source_hint_->inode_id());
+    remove.mutable_remove_entry()->set_updates_change_time(
+        !S_ISDIR(source_hint_->file_type()) && get_slot(source_hint_->inode_id()) == get_step_slot(remove));
     *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
     SHOAL_CO_TRY(co_await transaction.commit_in_parallel(std::move(remove), std::move(insert)));
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();

@@ -35,6 +35,14 @@ Status validate_new_inode(const pb::NewInode& inode, std::size_t payload_size) {
 Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload_size) {
   if (const pb::EntryName* name = find_entry_name(step)) SHOAL_TRY(validate_name(name->name()));
   SHOAL_TRY(require(step.remove_directory() != kRootInodeId, "the root directory cannot be removed"));
+  if (const pb::Step::RemoveEntry& remove = step.remove_entry(); remove.updates_change_time()) {
+    const InodeId inode_id = remove.removed_inode_id();
+    return require(
+        is_prepared && remove.purpose() == pb::Step::RemoveEntry::PURPOSE_RENAME && inode_id != 0 &&
+            get_slot(inode_id) == get_step_slot(step),
+        "updates_change_time needs a prepared rename of an inode in the entry's slot: removed_inode_id={}",
+        inode_id);
+  }
   if (step.has_create_entry()) {
     SHOAL_TRY(require(!is_prepared, "CreateEntry cannot be prepared"));
     return validate_new_inode(step.create_entry().inode(), payload_size);

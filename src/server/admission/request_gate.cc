@@ -72,8 +72,9 @@ std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, 
     const auto recovery = recovering_.find(get_transaction_id(intent->transaction()));
     const bool is_stalled =
         recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge;
-    if (intent->step().has_hold_parent() || (is_stalled && find_entry_name(intent->step()) != nullptr))
-      continue;
+    const pb::EntryName* name = find_entry_name(intent->step());
+    const bool locks_parent = name != nullptr && name->directory_id() == request.get_attributes();
+    if (intent->step().has_hold_parent() || (is_stalled && locks_parent)) continue;
     blocker.transaction = &intent->transaction();
     return blocker;
   }

@@ -4,6 +4,8 @@ namespace shoal {
 
 void ReadSet::add_step(const pb::Step& step) {
   append_step_locks(step, locks);
+  if (step.remove_entry().updates_change_time())
+    inode_access = {.inode_id = step.remove_entry().removed_inode_id(), .changes_attributes = true};
   if (const pb::EntryName* name = find_entry_name(step); name != nullptr && name->wide()) {
     keys.push_back(make_key(Table::kAttachment, name->directory_id()));
     keys.push_back(make_detach_time_key(name->directory_id()));

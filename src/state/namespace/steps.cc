@@ -140,12 +140,19 @@ Status insert_entry(SetState& state, const pb::Step::InsertEntry& step, const St
       {std::move(existing), get_inserted_entry(step, context), created_count_difference, timestamp});
 }
 
+Status touch_inode(SetState& state, InodeId inode_id, Timestamp timestamp) {
+  return update_inode(state, inode_id, [&](pb::Inode& inode) {
+    update_change_time(state, *inode.mutable_attributes(), timestamp);
+  });
+}
+
 Status remove_entry(SetState& state, const RemoveEntry& step, Timestamp timestamp) {
   SHOAL_ASSIGN(std::optional<pb::Entry> entry, find_entry(state, step.name()));
   if (!entry) return {};
   const bool is_unlink = step.purpose() == RemoveEntry::PURPOSE_UNLINK;
   if (is_unlink && step.removed_inode_id() == 0)
     SHOAL_TRY(change_link_count(state, entry->inode_id(), -1, timestamp));
+  if (step.updates_change_time()) SHOAL_TRY(touch_inode(state, entry->inode_id(), timestamp));
   return change_entry(
       state, step.name(),
       {.previous = std::move(entry), .created_count_difference = is_unlink ? -1 : 0, .timestamp = timestamp});
@@ -258,9 +265,7 @@ Status touch_renamed_inode(SetState& state, StepContext& context) {
     context.outcome.set_untouched_inode_id(inode_id);
     return {};
   }
-  return update_inode(state, inode_id, [&](pb::Inode& inode) {
-    update_change_time(state, *inode.mutable_attributes(), state.get_clock());
-  });
+  return touch_inode(state, inode_id, state.get_clock());
 }
 
 }  // namespace shoal

@@ -31,6 +31,8 @@ void append_step_locks(const pb::Step& step, LockList& locks) {
   if (const pb::EntryName* name = find_entry_name(step)) {
     locks.push_back({make_entry_key(*name), true});
     if (!name->wide()) locks.push_back({make_inode_key(name->directory_id()), false});
+    if (step.remove_entry().updates_change_time())
+      locks.push_back({make_inode_key(step.remove_entry().removed_inode_id()), true});
   } else {
     locks.push_back({make_inode_key(get_step_inode_id(step)), !step.has_hold_parent()});
   }

@@ -87,7 +87,7 @@ Status prepare_step(SetState& state, const pb::Prepare& request, std::uint32_t p
   }
   if (state.command_version < 2) {
     SHOAL_TRY(touch_renamed_inode(state, context));
-  } else if (context.renamed_entry) {
+  } else if (context.renamed_entry && !request.step().remove_entry().updates_change_time()) {
     outcome.set_untouched_inode_id(context.renamed_entry->inode_id());  // The rename may yet fail.
   }
   pb::Intent intent;
