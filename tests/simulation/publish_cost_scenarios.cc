@@ -20,6 +20,9 @@ struct PublishTest {
     expect_true(record.code == expected_code, "unexpected result: {}", record.describe());
     return record;
   }
+  [[nodiscard]] std::uint64_t count_requests() const {
+    return publisher.client.get_router().get_statistics().request_count;
+  }
 
   TestBed test_bed;
   ClientConnection publisher;
@@ -55,7 +58,56 @@ void run_rename_change_time(Simulation& simulation) {
   test.test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"rename-change-time", run_rename_change_time}};
+// The leases of the creation have expired before the kernel looks up the two names of the rename.
+void run_late_rename_lookups(Simulation& simulation) {
+  constexpr int kFileCount = 10;
+  PublishTest test(simulation);
+  int fetch_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const Location destination{kRootInodeId, std::to_string(index)};
+    const Location source{kRootInodeId, destination.name + ".tmp"};
+    test.run_on_publisher({.type = kCreate, .location = source, .file_type = S_IFREG});
+    simulation.run_for(230ms);
+    test.run_on_publisher({.type = kLookup, .location = source});
+    const std::uint64_t initial_count = test.count_requests();
+    test.run_on_publisher({.type = kLookup, .location = destination}, ErrorCode::kNotFound);
+    if (test.count_requests() != initial_count) ++fetch_count;
+    test.test_bed.create_file(destination);
+    test.run_on_publisher({.type = kLookup, .location = destination});
+  }
+  expect_true(fetch_count < kFileCount / 2, "final names were not leased: fetch_count={}", fetch_count);
+  test.test_bed.verify_convergence();
+}
+
+// With one heartbeat round for each interval, the terms would be uniform between 30 and 130 ms.
+void run_busy_short_lease_terms(Simulation& simulation) {
+  PublishTest test(simulation);
+  constexpr int kFileCount = 600;
+  constexpr int kLookupDelayMs = 90;
+  const auto make_location = [](int index) { return Location{kRootInodeId, std::to_string(index)}; };
+  int fetch_count = 0;
+  {
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      if (packet.is_request(pb::SetRequest::kLookup)) ++fetch_count;
+      return 0s;
+    });
+    for (int index = 0; index < kFileCount + kLookupDelayMs; ++index) {
+      test.test_bed.start_operation(
+          test.publisher, {.type = kCreate, .location = make_location(index), .file_type = S_IFREG});
+      if (index >= kLookupDelayMs)
+        test.test_bed.start_operation(test.publisher,
+                                      {.type = kLookup, .location = make_location(index - kLookupDelayMs)});
+      simulation.run_for(1ms);
+    }
+    simulation.run_for(5s);
+  }
+  expect_true(fetch_count < kFileCount / 4, "short leases expired early: fetch_count={}", fetch_count);
+  test.test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"rename-change-time", run_rename_change_time},
+                                   {"late-rename-lookups", run_late_rename_lookups},
+                                   {"busy-short-lease-terms", run_busy_short_lease_terms}};
 
 }  // namespace
 }  // namespace shoal::simulation

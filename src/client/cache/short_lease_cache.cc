@@ -10,6 +10,10 @@ namespace {
 
 constexpr std::uint64_t kHistoryEventCount = 8192;
 
+Location get_final_location(const Location& temporary) {
+  return {temporary.directory_id, std::string(strip_temporary_affixes(temporary.name))};
+}
+
 }  // namespace
 
 ShortLeaseCache::Change::Change(ShortLeaseCache& cache, pb::SetRequest& request) : cache_(cache) {
@@ -51,22 +55,24 @@ void ShortLeaseCache::Change::record_reply(const pb::Outcome& outcome) {
   const pb::ShortLeaseGrant& grant = cache_.get_grant(outcome);
   const pb::EntryName& name = *find_entry_name(*steps_->steps().rbegin());
   if (grant.covers_outcome() && S_ISDIR(grant.created_entry().file_type())) {
-    add_name({name.directory_id(), name.name()}, {grant.created_entry().inode_id(), S_IFDIR}, grant);
+    cache_.add_name({name.directory_id(), name.name()}, {grant.created_entry().inode_id(), S_IFDIR}, grant,
+                    start_, keys_);
   } else if (grant.covers_outcome()) {
     cache_.add_file({name.directory_id(), name.name()}, outcome, start_, keys_);
   }
   if (grant.covers_final_name())
-    add_name({name.directory_id(), std::string(strip_temporary_affixes(name.name()))}, {}, grant);
+    cache_.add_name(get_final_location({name.directory_id(), name.name()}), {}, grant, start_, keys_);
   if (!grant.has_directory()) return;
   cache_.contents_.apply_change(*steps_, grant);
   cache_.add_directory(grant.directory(), grant, start_, keys_);
 }
 
-void ShortLeaseCache::Change::add_name(Location location, DirectoryContents::Target target,
-                                       const pb::ShortLeaseGrant& grant) {
+void ShortLeaseCache::add_name(Location location, DirectoryContents::Target target,
+                               const pb::ShortLeaseGrant& grant, RequestStart start,
+                               const ShortLeaseKeys& own_keys) {
   const ShortLeaseKey key = make_short_lease_key(location.directory_id, location.name);
-  if (cache_.is_unchanged(key, start_, keys_))
-    cache_.names_[key] = {std::move(location), target, start_.time + grant.term_ms() * 1ms};
+  if (is_unchanged(key, start, own_keys))
+    names_[key] = {std::move(location), target, start.time + grant.term_ms() * 1ms};
 }
 
 ShortLeaseCache::RequestStart ShortLeaseCache::start_read(pb::SetRequest& request) const {
@@ -81,7 +87,9 @@ const pb::ShortLeaseGrant& ShortLeaseCache::get_grant(const pb::Outcome& outcome
 
 void ShortLeaseCache::record_lookup(const Location& location, const pb::Outcome& outcome,
                                     RequestStart start) {
-  if (get_grant(outcome).covers_outcome()) add_file(location, outcome, start);
+  const pb::ShortLeaseGrant& grant = get_grant(outcome);
+  if (grant.covers_outcome()) add_file(location, outcome, start);
+  if (grant.covers_final_name()) add_name(get_final_location(location), {}, grant, start);
 }
 
 void ShortLeaseCache::record_attributes(const pb::Outcome& outcome, RequestStart start) {

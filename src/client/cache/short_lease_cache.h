@@ -37,8 +37,6 @@ class ShortLeaseCache {
     void record_reply(const pb::Outcome& outcome);
 
    private:
-    void add_name(Location location, DirectoryContents::Target target, const pb::ShortLeaseGrant& grant);
-
     ShortLeaseCache& cache_;
     ShortLeaseKeys keys_;
     RequestStart start_;
@@ -97,6 +95,8 @@ class ShortLeaseCache {
   [[nodiscard]] bool is_unchanged(ShortLeaseKey key, RequestStart start,
                                   const ShortLeaseKeys& own_keys) const;
   [[nodiscard]] const pb::ShortLeaseGrant& get_grant(const pb::Outcome& outcome) const;
+  void add_name(Location location, DirectoryContents::Target target, const pb::ShortLeaseGrant& grant,
+                RequestStart start, const ShortLeaseKeys& own_keys = {});
   void add_file(Location location, const pb::Outcome& outcome, RequestStart start,
                 const ShortLeaseKeys& own_keys = {});
   void add_directory(const pb::Attributes& attributes, const pb::ShortLeaseGrant& grant, RequestStart start,

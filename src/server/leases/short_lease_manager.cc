@@ -124,6 +124,8 @@ void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, Connection
                 context_.estimate_age(attributes.directory().modified_at()) < kMaxDirectoryAge &&
                 try_grant_directory(attributes, holder);
   if (!is_granted) return;
+  if (request.has_lookup())
+    outcome.mutable_short_lease()->set_covers_final_name(try_grant_final_name(request.lookup(), holder));
   complete_grant(request.session_id(), *outcome.mutable_short_lease());
   outcome.mutable_short_lease()->set_covers_outcome(true);
 }
