@@ -25,6 +25,7 @@
 #include "mount/operations/create_conflicts.h"
 #include "mount/operations/directory_checks.h"
 #include "mount/operations/directory_handle.h"
+#include "mount/operations/name_prefetcher.h"
 #include "mount/page_cache/file_table.h"
 #include "mount/page_cache/read_buffer.h"
 #include "mount/page_cache/truncation_tracker.h"
@@ -253,6 +254,7 @@ class FileSystem {
   FileTable files_;
   ReadBufferWriter read_buffers_;
   CreateConflicts create_conflicts_;
+  NamePrefetcher name_prefetcher_{client_, kernel_, nodes_};
   TruncationTracker truncations_;
   bool has_refused_create_ = false;  // Until then, only mknod(2) sends MKNOD.
   std::uint64_t last_directory_handle_id_ = 0;

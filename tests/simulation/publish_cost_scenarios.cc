@@ -105,7 +105,29 @@ void run_busy_short_lease_terms(Simulation& simulation) {
   test.test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"rename-change-time", run_rename_change_time},
+// Another client creates the prefetched name, with an odd index while the prefetch is in progress.
+void run_prefetched_missing_name(Simulation& simulation) {
+  constexpr int kFileCount = 40;
+  PublishTest test(simulation);
+  int leased_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const Location location{kRootInodeId, std::to_string(index)};
+    test.publisher.client.prefetch_entry(location);
+    if (index % 2 == 0) {
+      simulation.run_for(15ms);
+      const std::uint64_t initial_count = test.count_requests();
+      test.run_on_publisher({.type = kLookup, .location = location}, ErrorCode::kNotFound);
+      if (test.count_requests() == initial_count) ++leased_count;
+    }
+    test.test_bed.create_file(location);
+    test.run_on_publisher({.type = kLookup, .location = location});
+  }
+  expect_true(leased_count > kFileCount / 4, "missing names were not leased: leased_count={}", leased_count);
+  test.test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"prefetched-missing-name", run_prefetched_missing_name},
+                                   {"rename-change-time", run_rename_change_time},
                                    {"late-rename-lookups", run_late_rename_lookups},
                                    {"busy-short-lease-terms", run_busy_short_lease_terms}};
 

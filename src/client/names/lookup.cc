@@ -7,6 +7,13 @@
 #include "protocol/protocol_limits.h"
 
 namespace shoal {
+namespace {
+
+Task<> fetch_entry_lease(Session& session, Location location) {
+  static_cast<void>(co_await fetch_entry(session, location, LookupPurpose::kPrefetch));
+}
+
+}  // namespace
 
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
   SHOAL_CO_TRY(validate_name(location.name));
@@ -19,6 +26,7 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
     pb::SetRequest request;
     *request.mutable_lookup() = session.make_entry_name(location);
     const ShortLeaseCache::RequestStart start = session.short_leases.start_read(request);
+    request.set_leases_missing_name(purpose == LookupPurpose::kPrefetch);
     if (purpose == LookupPurpose::kRemoval) {
       request.set_opener_session_id(0);
       request.clear_wants_short_lease();
@@ -54,6 +62,11 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
   if (!answer.is_cached) session.short_leases.record_attributes(answer.outcome, start);
   if (lease != nullptr) *lease = std::move(answer.lease);
   co_return std::move(*answer.outcome.mutable_attributes());
+}
+
+void Client::prefetch_entry(Location location) {
+  if (session_->short_leases.is_enabled())
+    session_->start_prefetch(fetch_entry_lease(*session_, std::move(location)));
 }
 
 Task<Result<Attributes>> Client::lookup(Location location) {

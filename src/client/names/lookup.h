@@ -7,7 +7,8 @@ namespace shoal {
 
 enum class LookupPurpose : std::uint8_t {
   kAny,
-  kRemoval,  // No handle is opened from the result.
+  kRemoval,   // No handle is opened from the result.
+  kPrefetch,  // A missing name is leased too.
 };
 
 // The outcome has the entry, and the attributes if they came with it. Updates the name's hint.

@@ -40,6 +40,7 @@ Duration FileSystem::get_installation_timeout(const Request& request, NodeId nod
 Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Request& request,
                                                                       NodeId node_id) {
   std::optional<Attributes> last = nodes_.find_attributes(node_id);
+  if (last && last->is_wide) name_prefetcher_.record_permission_check(node_id, request.get_thread_id());
   if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
       (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
     co_return std::nullopt;

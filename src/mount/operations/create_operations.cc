@@ -26,6 +26,7 @@ Task<CreatingCall> find_creating_call(EventLoop& loop, Client& client, const Req
 // The kernel found no such name, but another mount may have created it since.
 Task<Result<Attributes>> FileSystem::commit_creation(const Request& request, NodeLocation location,
                                                      std::uint32_t mode, std::optional<int> flags) {
+  name_prefetcher_.start_prefetch(location.parent, request.get_thread_id());
   SHOAL_CO_ASSIGN(const posix::Name name, co_await make_name(location));
   const CreateConflicts::ExistenceCheck check_existence = [&]() -> Task<Status> {
     co_return to_status(co_await client_.resolve(name.get_location()));

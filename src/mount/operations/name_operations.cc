@@ -12,6 +12,7 @@ Task<Result<posix::Name>> FileSystem::make_name(NodeLocation location) {
 
 Task<Result<posix::Name>> FileSystem::make_checked_name(const Request& request, NodeLocation location,
                                                         std::optional<NodeId> found_node) {
+  name_prefetcher_.start_prefetch(location.parent, request.get_thread_id());
   CheckedInode checked_id;
   if (found_node && (*found_node == 0 || (*found_node & kAliasBit) != 0 ||
                      permissions_.find_checked_uid(*found_node, request.get_thread()))) {

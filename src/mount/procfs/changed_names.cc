@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "mount/procfs/caller_memory.h"
+#include "mount/procfs/rename_call.h"
+#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -13,6 +15,8 @@ namespace {
 std::vector<std::uint64_t> list_changed_path_addresses(const SystemCall& call) {
   switch (call.number) {
 #ifdef SYS_mkdir
+    case SYS_open:
+    case SYS_creat:
     case SYS_mkdir:
     case SYS_mknod:
       return {call.arguments[0]};
@@ -26,7 +30,7 @@ std::vector<std::uint64_t> list_changed_path_addresses(const SystemCall& call) {
       return {call.arguments[2]};
     case SYS_linkat:
       return {call.arguments[3]};
-    default:  // mkdirat, mknodat, symlink and link.
+    default:  // openat, mkdirat, mknodat, symlink and link.
       return {call.arguments[1]};
   }
 }
@@ -38,6 +42,17 @@ bool may_change_name(pid_t thread_id, const SystemCall& call, std::string_view n
     const std::optional<std::filesystem::path> path = read_caller_path(thread_id, address);
     return !path || get_last_name(*path) == name;
   });
+}
+
+std::vector<std::filesystem::path> list_changed_paths(pid_t thread_id) {
+  const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
+  if (!call || (!is_rename(*call) && !call->creates_name() && !to_creating_call(call).open_flags)) return {};
+  std::vector<std::filesystem::path> paths;
+  for (const std::uint64_t address : list_changed_path_addresses(*call)) {
+    if (std::optional<std::filesystem::path> path = read_caller_path(thread_id, address))
+      paths.push_back(*std::move(path));
+  }
+  return paths;
 }
 
 }  // namespace shoal

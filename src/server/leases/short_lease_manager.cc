@@ -117,15 +117,17 @@ void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, Connection
                            : attributes.inode_id();
   if (pending_changes_.contains(key) && is_enforced(SafetyRule::kRefuseShortLeaseDuringChange)) return;
   const Holder holder{.session_id = request.session_id(), .connection_id = connection_id};
-  const bool is_granted =
-      request.has_lookup()
-          ? try_grant_file(request.lookup(), attributes, holder)
-          : request.has_get_attributes() && attributes.has_directory() &&
-                context_.estimate_age(attributes.directory().modified_at()) < kMaxDirectoryAge &&
-                try_grant_directory(attributes, holder);
-  if (!is_granted) return;
-  if (request.has_lookup())
+  if (!request.has_lookup()) {
+    if (!request.has_get_attributes() || !attributes.has_directory() ||
+        context_.estimate_age(attributes.directory().modified_at()) >= kMaxDirectoryAge ||
+        !try_grant_directory(attributes, holder))
+      return;
+  } else if (outcome.has_entry()) {
+    if (!try_grant_file(request.lookup(), attributes, holder)) return;
     outcome.mutable_short_lease()->set_covers_final_name(try_grant_final_name(request.lookup(), holder));
+  } else if (!request.leases_missing_name() || !try_grant_name(request.lookup(), holder)) {
+    return;
+  }
   complete_grant(request.session_id(), *outcome.mutable_short_lease());
   outcome.mutable_short_lease()->set_covers_outcome(true);
 }

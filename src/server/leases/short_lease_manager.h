@@ -1,7 +1,7 @@
 // Short leases answer the reads that a kernel repeats within one system call, or just after its own change.
 // Each has one holder, is never renewed and costs no log entry (journal/short-leases.md). It covers a file's
-// only entry together with its attributes, a narrow directory's attributes and entries, or the missing final
-// name of a temporary file.
+// only entry together with its attributes, a narrow directory's attributes and entries, or a missing name
+// that its holder is about to create.
 //
 // Invariants:
 // - While a mutation is being served, no lease on its keys is granted, and it is proposed only after those of
@@ -50,7 +50,7 @@ class ShortLeaseManager {
   ShortLeaseManager(LeaderContext& context, Transport& transport)
       : context_(context), transport_(transport) {}
 
-  // For a successful lookup or get_attributes. The caller has not suspended since reading.
+  // For a lookup or a successful get_attributes. The caller has not suspended since reading.
   void grant_for_read(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
   // For read_batch. The caller has not suspended since reading. The holder may use a lease on a file's inode
   // only together with one on its entry, which another set may have granted.
