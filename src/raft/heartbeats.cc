@@ -37,17 +37,7 @@ void Heartbeats::announce_handover() {
   request_round();
 }
 
-void Heartbeats::record_delegation() {
-  constexpr int kMinDelegationsPerRound = 8;
-  constexpr int kMaxRoundsPerInterval = 8;
-  if (++delegation_count_ >= kMinDelegationsPerRound &&
-      node_.loop.now() - round_time_ >= get_interval() / kMaxRoundsPerInterval)
-    request_round();
-}
-
 void Heartbeats::send_round() {
-  round_time_ = node_.loop.now();
-  delegation_count_ = 0;
   wire::Heartbeat common;
   *common.mutable_leader() = node_.get_known_leader();
   common.set_round(++round_);

@@ -19,8 +19,6 @@ class Heartbeats {
   [[nodiscard]] bool handle_tick();
   // Starts a round at the end of this loop iteration.
   void request_round() { round_call_.schedule(); }
-  // Frequent delegations start further rounds, so that each gets almost the whole duration of the lease.
-  void record_delegation();
   // Starts a round that tells the followers to open their connections to the other voters.
   void announce_handover();
   void handle_reply(RemoteMember& member, const wire::HeartbeatReply& reply);
@@ -56,8 +54,6 @@ class Heartbeats {
   const SlowMemberDetector& slow_members_;
   std::uint64_t round_ = 0;
   std::uint64_t confirmed_round_ = 0;
-  MonotonicTime round_time_;
-  int delegation_count_ = 0;  // Since round_time_.
   // A sum of intervals, not elapsed time, so that a stall of the leader itself does not count.
   Duration unconfirmed_duration_{};
   int quiet_tick_count_ = 0;

@@ -23,7 +23,6 @@ class Leader {
   [[nodiscard]] bool is_serving() const { return is_serving_; }
   [[nodiscard]] bool has_lease() const { return is_serving_ && heartbeats_.has_lease(); }
   [[nodiscard]] MonotonicTime get_lease_expiry() const { return heartbeats_.get_lease_expiry(); }
-  void record_delegation() { heartbeats_.record_delegation(); }
   [[nodiscard]] MonotonicTime get_unanimous_round_time() const {
     return heartbeats_.get_unanimous_round_time();
   }

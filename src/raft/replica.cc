@@ -187,7 +187,6 @@ Duration Replica::delegate_lease(Duration max_duration) {
   if (!has_leader_lease()) return 0s;
   const MonotonicTime expiry_time = std::min(now + max_duration, node_->leader->get_lease_expiry());
   node_->election.extend_delegation(expiry_time);
-  node_->leader->record_delegation();
   return expiry_time - now;
 }
 

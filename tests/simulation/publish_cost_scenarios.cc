@@ -79,32 +79,6 @@ void run_late_rename_lookups(Simulation& simulation) {
   test.test_bed.verify_convergence();
 }
 
-// With one heartbeat round for each interval, the terms would be uniform between 30 and 130 ms.
-void run_busy_short_lease_terms(Simulation& simulation) {
-  PublishTest test(simulation);
-  constexpr int kFileCount = 600;
-  constexpr int kLookupDelayMs = 90;
-  const auto make_location = [](int index) { return Location{kRootInodeId, std::to_string(index)}; };
-  int fetch_count = 0;
-  {
-    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
-      if (packet.is_request(pb::SetRequest::kLookup)) ++fetch_count;
-      return 0s;
-    });
-    for (int index = 0; index < kFileCount + kLookupDelayMs; ++index) {
-      test.test_bed.start_operation(
-          test.publisher, {.type = kCreate, .location = make_location(index), .file_type = S_IFREG});
-      if (index >= kLookupDelayMs)
-        test.test_bed.start_operation(test.publisher,
-                                      {.type = kLookup, .location = make_location(index - kLookupDelayMs)});
-      simulation.run_for(1ms);
-    }
-    simulation.run_for(5s);
-  }
-  expect_true(fetch_count < kFileCount / 4, "short leases expired early: fetch_count={}", fetch_count);
-  test.test_bed.verify_convergence();
-}
-
 // Another client creates the prefetched name, with an odd index while the prefetch is in progress.
 void run_prefetched_missing_name(Simulation& simulation) {
   constexpr int kFileCount = 40;
@@ -128,8 +102,7 @@ void run_prefetched_missing_name(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"prefetched-missing-name", run_prefetched_missing_name},
                                    {"rename-change-time", run_rename_change_time},
-                                   {"late-rename-lookups", run_late_rename_lookups},
-                                   {"busy-short-lease-terms", run_busy_short_lease_terms}};
+                                   {"late-rename-lookups", run_late_rename_lookups}};
 
 }  // namespace
 }  // namespace shoal::simulation
