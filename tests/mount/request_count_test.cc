@@ -1,4 +1,6 @@
 // The server requests that system calls cause.
+#include <array>
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -45,6 +47,32 @@ TEST_F(RequestCountTest, OnlyStatMakesAWideDirectoryPollTheSets) {
   const struct stat directory = get_status(first_ / "wide");
   EXPECT_EQ(std::tuple(directory.st_mtim.tv_sec, directory.st_mtim.tv_nsec),
             std::tuple(file.st_mtim.tv_sec, file.st_mtim.tv_nsec));
+}
+
+// The threads wait for the directory's lock, so both mounts prefetch each name while it is missing.
+TEST_F(RequestCountTest, PrefetchedNamesHaveOneCreator) {
+  constexpr int kNameCount = 60;
+  constexpr int kThreadCount = 8;
+  std::filesystem::create_directory(first_ / "wide");
+  for (int index = 0; index < 2100; ++index) write_file(first_ / "wide" / std::to_string(index), "");
+  std::atomic<int> created_count = 0;
+  const auto create_names = [&](int thread_index) {
+    for (int index = thread_index / 2; index < kNameCount; index += kThreadCount / 2) {
+      const std::filesystem::path path =
+          (thread_index % 2 == 0 ? first_ : second_) / "wide" / ("new" + std::to_string(index));
+      if (::mknod(path.c_str(), S_IFREG | 0644, 0) == 0) {
+        ++created_count;
+      } else {
+        EXPECT_EQ(errno, EEXIST);
+      }
+      EXPECT_TRUE(std::filesystem::exists(path)) << path;
+    }
+  };
+  {
+    std::array<std::jthread, kThreadCount> threads;
+    for (int index = 0; index < kThreadCount; ++index) threads.at(index) = std::jthread(create_names, index);
+  }
+  EXPECT_EQ(created_count, kNameCount);
 }
 
 }  // namespace
