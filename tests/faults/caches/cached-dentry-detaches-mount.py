@@ -1,4 +1,4 @@
-"""A mount below a directory whose dentry is cached must follow each rename, and no walk may get another error than ENOENT.
+"""A mount below a directory whose dentry is cached must follow each rename, and the old name must give ENOENT.
 
 Rounds alternate between a rename on this mount and on another. With --control, no walk precedes the rename.
 """
