@@ -38,6 +38,8 @@ The tree has 641 entries of Python's library, below an absolute path of 7 direct
 | Three starts of Python with imports | 34,713 | 22,080 to 22,383 | 7,899 to 9,140 |
 | `tar x` | 22,410 | 17,168 to 17,392 | 11,320 to 11,538 |
 | `rm -rf` | 4,197 | 3,894 to 3,934 | 2,627 to 2,817 |
+| `ls -lR` as another user, one run | 39,047 | 28,253 | 7,493 |
+| Python as another user, one run | 48,519 | 35,922 | 9,972 |
 
 | CPU time of the mounts | Before | Default | `directory_cache` |
 |---|--:|--:|--:|
@@ -53,5 +55,6 @@ The default's gain in CPU time is within this noise. No idle machine was measure
 - `spin_duration=100us` changed nothing measurable. The machine seldom had a spare core.
 - Tests of remote renames and removals pass without the parent's verification: announcements end the timeout on a running mount, and it ends before the lease on a frozen one.
   `cached-dentry-keeps-old-owner` needs the verification. No test stalls the fill's own thread.
+- With `directory_cache`, only the recall of a lease on permissions invalidated the parent. A lease on all attributes can stand in for that one, and a new owner then got `EPERM`.
 - Not built: several threads for leased lookups.
 - The GETXATTR after each GETATTR stays without the option, because `fuse_perm_getattr` forgets the ACL before it sends the request.

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "mount/dentries/cache_timeout.h"
+#include "protocol/lease_names.h"
 
 namespace shoal {
 namespace {
@@ -61,8 +62,9 @@ std::uint64_t DirectoryAttributeCache::find_grant_id(NodeId node_id) const {
 
 Task<> DirectoryAttributeCache::handle_recall(LeaseKey key) {
   revoke_inode(key.inode_id);
-  // The parent's GETATTR verifies the lease on the permissions of a cached dentry.
-  if (key.name.empty()) revoke_inode(nodes_.get_parent_inode_id(nodes_.find_node(key.inode_id)));
+  // The parent's GETATTR verifies the permissions of a cached dentry, which either of these leases covers.
+  if (key.name.empty() || key.name == kDirectoryAttributesName)
+    revoke_inode(nodes_.get_parent_inode_id(nodes_.find_node(key.inode_id)));
   co_return;
 }
 

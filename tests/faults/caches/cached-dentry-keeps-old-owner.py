@@ -6,12 +6,13 @@ directory_cache. With --control, no walk precedes the chown.
 # Properties: seconds=10 variant=attributes
 import os
 import sys
+import time
 
 from harness import IS_CONTROL, LocalCluster, run_test
 
 MOUNT_OPTIONS = "allow_other,directory_cache" if "--attributes" in sys.argv else "allow_other"
 ROUND_COUNT = 10
-WALK_COUNT = 500
+WALK_SECONDS = 0.5
 NEW_UID = 1234
 
 
@@ -23,7 +24,8 @@ def check_new_owner():
         os.makedirs(f"{remote}/parent/{name}")
     parent = os.open(local + "/parent", os.O_PATH)
     for name in names:
-        for _ in range(0 if IS_CONTROL else WALK_COUNT):
+        deadline = time.monotonic() + WALK_SECONDS
+        while not IS_CONTROL and time.monotonic() < deadline:
             os.stat(name, dir_fd=parent)
         os.chown(f"{remote}/parent/{name}", NEW_UID, -1)
         os.seteuid(NEW_UID)
