@@ -20,8 +20,8 @@ foreach(directory ${unit_directories})
                        PROPERTIES LABELS unit-${module})
 endforeach()
 
-# The transport's tests again, on socket threads. The excluded ones require that both peers run on one thread: their
-# reads have exact bounds, or their timeout is shorter than a thread's wait for a core.
+# The transport's tests again, on socket threads. The excluded ones require exact read boundaries, a send queue that is
+# empty after each loop iteration, or an answer within 100 ms.
 set(single_thread_tests *SuggestsAnotherWireVersion:*WhileRequestsAreUnanswered:*MistakenForSilence:*.SilentConnection*)
 foreach(usage 0 0.5)
   gtest_discover_tests(rpc_unit_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_SUFFIX /min_core_usage=${usage}
