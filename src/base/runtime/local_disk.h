@@ -12,7 +12,8 @@
 namespace shoal {
 
 struct LocalDiskOptions {
-  std::size_t read_thread_count = 2;
+  // The reads in flight. More than 2 help only where a read waits for the device (journal/socket-threads.md).
+  std::size_t read_thread_count = 16;
 };
 
 class LocalDisk final : public Disk {
