@@ -143,6 +143,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
   bool is_read_enabled_ = true;
   bool is_io_time_limited_ = false;
   bool is_read_postponed_ = false;
+  std::uint64_t last_sample_number_ = 0;  // For SocketThreadPool::record_frame.
   Offload offload_;
   std::unique_ptr<DescriptorWatch> watch_;  // Null while is_offloaded().
   Timer setup_timer_;

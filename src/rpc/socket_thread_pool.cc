@@ -8,7 +8,7 @@
 namespace shoal {
 namespace {
 
-// Connections return to the loop below this fraction of SocketThreadOptions::min_core_usage.
+// Connections return to the loop below this fraction of the thresholds in SocketThreadOptions.
 constexpr double kHysteresisFactor = 0.9;
 
 }  // namespace
@@ -49,7 +49,18 @@ void SocketThreadPool::sample_load() {
       std::max<Duration>(elapsed_time - (loop_usage_.wait_time - previous_usage.wait_time), 0s);
   const Duration work_time = std::min(loop_usage_.cpu_time - previous_usage.cpu_time, busy_time) +
                              (thread_cpu_time_ - previous_thread_cpu_time);
-  is_active_ = work_time >= elapsed_time * options_.min_core_usage * (is_active_ ? kHysteresisFactor : 1);
+  const double elapsed_seconds = elapsed_time / 1.0s;
+  const auto reaches_threshold = [this](auto value, auto threshold) {
+    return static_cast<double>(value) >=
+           static_cast<double>(threshold) * (is_active_ ? kHysteresisFactor : 1);
+  };
+  is_active_ = reaches_threshold(work_time / 1.0s, options_.min_core_usage * elapsed_seconds) &&
+               (reaches_threshold(connection_count_, options_.min_connection_count) ||
+                reaches_threshold(static_cast<double>(transferred_size_) / elapsed_seconds,
+                                  options_.min_bytes_per_second));
+  connection_count_ = 0;
+  transferred_size_ = 0;
+  ++sample_number_;
   if (is_active_) sample_timer_.start(options_.sample_interval, [this] { sample_load(); });
 }
 

@@ -21,6 +21,11 @@ class SocketThreadPool {
   SocketThreadPool(AsioEventLoop& loop, const SocketThreadOptions& options, IoScheduler& client_scheduler);
   ~SocketThreadPool();
 
+  // Counts a sent or received frame. `last_sample_number` is its connection's state, initially 0.
+  void record_frame(std::size_t size, std::uint64_t& last_sample_number) {
+    transferred_size_ += size;
+    if (std::exchange(last_sample_number, sample_number_) != sample_number_) ++connection_count_;
+  }
   // Returns the thread to which a connection should move now, or null.
   SocketThread* select_thread(bool is_client);
   // If false, connections should return to the loop.
@@ -42,6 +47,9 @@ class SocketThreadPool {
   ThreadGroup server_group_;
   bool is_active_ = false;
   bool has_failed_to_start_thread_ = false;  // Since the last sample.
+  std::size_t connection_count_ = 0;         // Likewise.
+  std::size_t transferred_size_ = 0;         // Likewise.
+  std::uint64_t sample_number_ = 1;
   MonotonicTime sample_time_;
   LoopUsage loop_usage_;
   Duration thread_cpu_time_{};

@@ -34,7 +34,9 @@ void consume_cpu_time(const AsioEventLoop& loop, Duration duration) {
 TEST(SocketThreadPoolTest, OffersThreadsOnlyWhileTheLoopUsesCpuTime) {
   AsioEventLoop loop;
   IoScheduler scheduler(loop);
-  SocketThreadPool pool(loop, {.thread_count = 1, .min_core_usage = 0.1, .sample_interval = 1ms}, scheduler);
+  SocketThreadPool pool(
+      loop, {.thread_count = 1, .min_core_usage = 0.1, .min_connection_count = 0, .sample_interval = 1ms},
+      scheduler);
   const auto is_offered_after_blocking = [&] {
     std::this_thread::sleep_for(200ms);
     return pool.select_thread(/*is_client=*/true) != nullptr;
@@ -54,11 +56,29 @@ TEST(SocketThreadPoolTest, OffersThreadsOnlyWhileTheLoopUsesCpuTime) {
   EXPECT_TRUE(wait_until(loop, [&] { return !pool.is_active(); }));
 }
 
+TEST(SocketThreadPoolTest, OffersThreadsOnlyForManyConnectionsOrBytes) {
+  const auto is_thread_offered = [](std::size_t connection_count, std::size_t frame_size) {
+    AsioEventLoop loop;
+    IoScheduler scheduler(loop);
+    SocketThreadPool pool(loop, {.thread_count = 1, .min_core_usage = 0, .sample_interval = 1ms}, scheduler);
+    EXPECT_EQ(pool.select_thread(/*is_client=*/true), nullptr);
+    std::vector<std::uint64_t> sample_numbers(connection_count);
+    for (std::size_t index = 0; index < 1000; ++index)
+      pool.record_frame(frame_size, sample_numbers[index % connection_count]);
+    std::this_thread::sleep_for(2ms);
+    return pool.select_thread(/*is_client=*/true) != nullptr;
+  };
+  EXPECT_FALSE(is_thread_offered(255, 100));
+  EXPECT_TRUE(is_thread_offered(256, 100));
+  EXPECT_TRUE(is_thread_offered(1, kMaxMessageSize));
+}
+
 using SocketThreadTest = TcpTransportTest;
 
 TEST_F(SocketThreadTest, MessagesKeepTheirOrderWhileTheConnectionMovesBetweenThreads) {
   TcpTransportOptions options = kOptions;
-  options.socket_threads = {.thread_count = 1, .min_core_usage = 0.3, .sample_interval = 5ms};
+  options.socket_threads = {
+      .thread_count = 1, .min_core_usage = 0.3, .min_connection_count = 0, .sample_interval = 5ms};
   start_server(options);
   std::size_t sent_count = 0;
   std::size_t echoed_count = 0;
@@ -92,7 +112,8 @@ TEST_F(SocketThreadTest, MessagesKeepTheirOrderWhileTheConnectionMovesBetweenThr
 
 TEST_F(SocketThreadTest, StopsReadingWhileRequestsAreUnanswered) {
   constexpr std::size_t kCallCount = 32;
-  start_server({.max_queued_bytes = 2 * kMiB, .socket_threads = {.thread_count = 1, .min_core_usage = 0}});
+  start_server({.max_queued_bytes = 2 * kMiB,
+                .socket_threads = {.thread_count = 1, .min_core_usage = 0, .min_connection_count = 0}});
   std::vector<Reply> replies;
   std::generate_n(std::back_inserter(replies), kCallCount,
                   [this] { return start_call(Service::kNode, make_message(std::string(kMiB, 'a'))); });

@@ -36,8 +36,10 @@ class TcpTransportTest : public ::testing::Test {
   // higher value the connections move between them and the loop many times a second.
   static TcpTransportOptions apply_environment(TcpTransportOptions options) {
     if (const char* const usage = std::getenv("SHOAL_TEST_MIN_CORE_USAGE"))
-      options.socket_threads = {
-          .thread_count = 2, .min_core_usage = std::stod(usage), .sample_interval = 200us};
+      options.socket_threads = {.thread_count = 2,
+                                .min_core_usage = std::stod(usage),
+                                .min_connection_count = 0,
+                                .sample_interval = 200us};
     return options;
   }
 
