@@ -12,6 +12,10 @@
 #include "tools/cli/command_line.h"
 #include "tools/cli/commands.h"
 
+// Null in a sanitizer build, which does not link tcmalloc.
+// NOLINTNEXTLINE(readability-identifier-naming): tcmalloc's name.
+extern "C" [[gnu::weak]] int MallocExtension_SetNumericProperty(const char* property, std::size_t value);
+
 namespace shoal {
 namespace {
 
@@ -90,7 +94,15 @@ Result<bench::Report> run_workload(const BenchCommandOptions& options, const ben
   return bench::verify_recorded_run(target, resolve_defaults(options, target_client_count));
 }
 
+// By default tcmalloc's thread caches share 32 MiB. With a thread for each of 1,024 clients, refilling them
+// took half of this process's CPU time (journal/socket-threads.md).
+void raise_thread_cache_limit() {
+  if (MallocExtension_SetNumericProperty != nullptr)
+    MallocExtension_SetNumericProperty("tcmalloc.max_total_thread_cache_bytes", 1024 * kMiB);
+}
+
 Status run_bench_command(const BenchCommandOptions& options) {
+  raise_thread_cache_limit();
   SHOAL_ASSIGN(const std::unique_ptr<bench::Target> target, create_target(options));
   SHOAL_ASSIGN(const bench::Report report, run_workload(options, *target));
   fmt::print("{}", options.json ? bench::format_json(report) : bench::format_text(report));
