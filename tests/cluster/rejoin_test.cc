@@ -93,7 +93,8 @@ class RejoinTest : public ClusterFixture {
     start_node(names[1]);
     ASSERT_TRUE(wait_for_problem(names[0], "rolled-back"));
     ASSERT_TRUE(wait_for_status_text("set 1 needs all its members"));
-    EXPECT_THAT(cluster.run_admin({"confirm-disks", "--accept-data-loss"}), FailsWith(1, "waiting_count=1"));
+    EXPECT_THAT(cluster.run_admin({"confirm-disks", "--accept-data-loss"}),
+                FailsWith(1, is_store_down ? "waiting_count=2" : "waiting_count=1"));
     EXPECT_EQ(cluster.get_status().at("health"), "unavailable");
     ASSERT_THAT(cluster.start(), Succeeds());
     expect_intact_cluster();

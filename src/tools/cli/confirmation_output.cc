@@ -9,6 +9,7 @@ std::string get_disk_state(const pb::ReplicaStatus& replica) {
 }
 
 std::vector<std::string> list_risks(const WaitingGroup& group) {
+  if (group.members.empty()) return {};
   std::vector<std::string> risks;
   if (std::ranges::all_of(group.members,
                           [](const auto& member) { return member.replica.lacks_marked_entries(); }))
