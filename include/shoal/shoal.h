@@ -4,7 +4,8 @@
  *   unspecified.
  * - Paths are relative to the root of the volume, with or without a leading '/'. Symbolic links are followed
  *   where the POSIX call of the same name follows them. An absolute link target starts at that root.
- * - Durability: every change is durable and visible to all clients when its call returns.
+ * - Durability: every change is durable and visible to all clients when its call returns. The exception
+ *   is SHOAL_O_WRITE_BEHIND.
  * - Failures: calls block during a failover. After request_timeout they return -ETIMEDOUT, and a change may
  *   or may not have taken effect.
  * - Threads: any number may use one client or file at once. A directory stream is for one thread at a time.
@@ -60,6 +61,11 @@ int shoal_publish(shoal_client* client, const char* path, const void* content, s
                   unsigned flags);
 
 /* Regular files. */
+
+/* A flag of shoal_open. Writes at the end of the file are visible when they return, but durable only after
+ * shoal_fsync or shoal_close. Once one is lost, those calls and all writes of the file's open handles fail.
+ * O_SYNC and O_DSYNC cancel it. */
+#define SHOAL_O_WRITE_BEHIND 0x40000000
 
 /* flags is O_RDONLY, O_WRONLY or O_RDWR, with any of O_CREAT, O_EXCL, O_TRUNC, O_NOFOLLOW, O_SYNC, O_DSYNC,
  * O_NOATIME and O_CLOEXEC. Any other is -EINVAL. The file stays usable after its last link is removed. */

@@ -8,8 +8,8 @@
 namespace shoal::c_api {
 namespace {
 
-constexpr int kSupportedOpenFlags =
-    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC | O_NOATIME;
+constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_NOFOLLOW | O_SYNC | O_CLOEXEC |
+                                    O_NOATIME | SHOAL_O_WRITE_BEHIND;
 
 Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(handle.inode.inode_id));
@@ -42,7 +42,14 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
     }
     return client->run_path_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
-      *file = new shoal_file{*client, flags, inode, volume.get_client().open_file(inode.inode_id), {}};
+      std::unique_ptr<OpenFile> handle;
+      if ((flags & (SHOAL_O_WRITE_BEHIND | O_DSYNC)) == SHOAL_O_WRITE_BEHIND) {
+        SHOAL_CO_ASSIGN(handle,
+                        map_missing_inode(co_await volume.get_client().open_buffered_file(inode.inode_id)));
+      } else {
+        handle = volume.get_client().open_file(inode.inode_id);
+      }
+      *file = new shoal_file{*client, flags, inode, std::move(handle), {}};
       ++client->open_handle_count;
       co_return {};
     });
@@ -145,6 +152,7 @@ extern "C" int shoal_fsync(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
+      SHOAL_CO_TRY(co_await file->file->sync_writes());
       const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
       co_return co_await locks->confirm_locks();
     });
@@ -156,10 +164,11 @@ extern "C" int shoal_close(shoal_file* file) {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.thread.run_task([&]() -> Task<Status> {
       const std::unique_ptr<shoal_file> handle(file);
+      const Status synced = handle->is_writable() ? co_await handle->file->sync_writes() : Status();
       const Status released =
           handle->locks ? co_await handle->locks->release_handle(handle->get_lock_owner_id()) : Status();
       --handle->client.open_handle_count;
-      co_return released;
+      co_return synced ? released : synced;
     });
   });
 }

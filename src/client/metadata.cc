@@ -1,6 +1,7 @@
 // The Client operations on one inode's attributes, symbolic link target and extended attributes.
 #include "client/cache/page_lease.h"
 #include "client/client.h"
+#include "client/data/write_queue.h"
 #include "client/locks/lock_grant.h"
 #include "client/names/lookup.h"
 #include "client/session.h"
@@ -89,6 +90,8 @@ void Client::record_read(InodeId inode_id, std::int64_t known_access_time) {
 }
 
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
+  const std::shared_ptr<WriteQueue> queue = get_write_queue(inode_id);
+  const WriteQueue::Exclusion exclusion = co_await queue->exclude_writes();
   if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
@@ -137,6 +140,7 @@ Task<Result<std::vector<std::pair<std::string, std::string>>>> Client::get_exten
 
 Task<Status> Client::set_extended_attribute(InodeId inode_id, std::string name,
                                             std::optional<std::string> value, ExtendedAttributeMode mode) {
+  co_await drain_buffered_writes(*session_, inode_id);
   pb::SetRequest request;
   pb::SetExtendedAttribute& update = *request.mutable_set_extended_attribute();
   update.set_inode_id(inode_id);

@@ -51,6 +51,9 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   change.record_reply(reply.response.outcome());
+  if (reply.response.is_nearly_full() || reply.get_code() == ErrorCode::kNoSpace)
+    write_budget.record_nearly_full_set();
+  latest_file_time = std::max(latest_file_time, reply.response.outcome().attributes().change_time());
   watches.record_reply(interest, reply.response.outcome(), send_time);
   if (const pb::Attributes& created = reply.response.outcome().attributes();
       may_create && created.has_directory())
@@ -105,6 +108,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
       .parent_id = attributes.directory().parent_id(),
       .access_acl = attributes.access_acl(),
       .default_acl = attributes.default_acl()};
+  latest_file_time = std::max(latest_file_time, result.change_time);
   result.version = get_inode_version(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();

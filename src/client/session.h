@@ -20,6 +20,7 @@
 #include "client/cache/lease_cache.h"
 #include "client/cache/recall_dispatcher.h"
 #include "client/cache/short_lease_cache.h"
+#include "client/data/write_budget.h"
 #include "client/data/write_pacer.h"
 #include "client/names/inode_placement.h"
 #include "client/types.h"
@@ -33,6 +34,8 @@ namespace shoal {
 
 struct LockGrant;
 class PageLease;
+class WriteQueue;
+class WriteWatch;
 class DirectoryMoveListener;
 
 class Session {
@@ -105,6 +108,10 @@ class Session {
   ContentCache content;
   AccessTimeUpdater access_times{router};
   absl::flat_hash_map<InodeId, std::weak_ptr<PageLease>> page_leases;
+  absl::flat_hash_map<InodeId, std::weak_ptr<WriteQueue>> write_queues;
+  absl::flat_hash_map<InodeId, std::weak_ptr<WriteWatch>> write_watches;
+  WriteBudget write_budget{get_loop()};
+  std::int64_t latest_file_time = 0;  // Seen or assigned. No buffered write gets an earlier one.
   FileWatches watches{*this};
   HeartbeatSender heartbeats{*this};
   DirectoryMoveListener* move_listener = nullptr;

@@ -64,6 +64,7 @@ void FileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
 }
 
 Task<> FileSystem::revoke_writable_pages() {
+  buffers_writes_ = false;
   // A removal writes back one page at a time, and fsync writes many in parallel.
   static_cast<void>(co_await save_all_writes());
   co_await files_.revoke_writable_pages();
@@ -72,6 +73,8 @@ Task<> FileSystem::revoke_writable_pages() {
 Task<> FileSystem::close_all_files() {
   is_closing_ = true;
   files_.record_disconnection();
+  buffers_writes_ = false;
+  co_await client_.drain_writes();
   client_.get_watches().abandon_watches();
   while (!tasks_.empty()) co_await operation_finished_.wait();
   for (const std::uint64_t handle_id : files_.list_handle_ids()) co_await close_file_handle(handle_id);

@@ -43,6 +43,7 @@ struct FileSystemOptions {
   // (journal/page-cache.md).
   bool uses_page_cache = false;
   bool caches_directory_attributes = false;  // See MountOptions.
+  std::optional<bool> buffers_writes;  // See MountOptions.
   AccessTimeOptions access_times;
 };
 
@@ -53,6 +54,8 @@ class FileSystem {
 
   void allow_mapping_with_direct_io() { can_map_direct_io_ = true; }
   SyncBarrier& get_sync_barrier() { return sync_barrier_; }
+  // Call it after the INIT request.
+  void configure_write_behind();
   [[nodiscard]] bool has_mapped_files() const { return read_buffers_.has_mapped_files(); }
 
   // Runs `operation` up to its first suspension. The reply is sent when it finishes.
@@ -233,6 +236,9 @@ class FileSystem {
 
   Task<Status> write_back_mappings(std::shared_ptr<OpenInode> inode, NodeId node_id);
   Task<Status> save_all_writes();
+  // Fails if they are lost meanwhile. Without `node_id`, it covers every file and does not fail.
+  Task<Status> save_buffered_writes(std::optional<NodeId> node_id);
+  void report_lost_writes(InodeId inode_id, const Status& status);
   Task<Status> sync_file_system(Request& request);
 
   EventLoop& loop_;
@@ -261,6 +267,7 @@ class FileSystem {
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directories_;
   bool can_map_direct_io_ = false;
   bool is_closing_ = false;
+  bool buffers_writes_ = false;
   SyncBarrier sync_barrier_{loop_, kernel_, [this] { return save_all_writes(); },
                             [this] { return files_.has_writable_handles(); }};
   std::set<std::string> logged_failures_;  // Since failure_log_timer_ was started.

@@ -135,6 +135,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
       {.squashes_root = squashes_root,
        .uses_page_cache = options.uses_page_cache,
        .caches_directory_attributes = options.caches_directory_attributes,
+       .buffers_writes = options.buffers_writes,
        .access_times = {.is_enabled = options.updates_access_times && !options.is_read_only,
                         .includes_directories = options.updates_directory_access_times}});
   Shutdown shutdown(loop, file_system);
@@ -142,6 +143,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   Status status = co_await session.mount_file_system(file_system, options);
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
+    file_system.configure_write_behind();
     const auto supervise_watchdog = [&]() -> Task<> {
       const Status failure = co_await watchdog.supervise_process(loop);
       loop.get_logger().error("the mount ends without a watchdog: {}", failure.error().to_string());

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,10 @@ struct MountOptions {
   // because sync(2) then saves no stores to mappings. Turn it on for a mount that is frozen for long periods
   // (journal/fuseblk.md).
   bool refuses_syncfs = false;
+  // Write-behind makes small writes tens of times faster. Without a value, it is on only if the kernel sends
+  // SYNCFS, because sync and syncfs otherwise miss buffered writes. Turn it on there if programs rely only on
+  // fsync and close (journal/write-behind.md).
+  std::optional<bool> buffers_writes;
   bool updates_access_times = true;
   bool updates_directory_access_times = true;
   std::vector<std::string> kernel_options;  // Passed on to libfuse.

@@ -22,6 +22,9 @@ inline bool creates_file(const pb::SetRequest& request) {
   });
 }
 
+// A set with fewer usable bytes tells its writers to buffer nothing.
+constexpr std::int64_t kMinSpaceForBuffering = 256 * kMiB;
+
 constexpr std::uint64_t kLeasedPageSize = 4 * kKiB;
 // The holder of a page lease may be fenced once it has missed this many renewals.
 constexpr int kMaxMissedPageRenewalCount = 12;

@@ -163,8 +163,8 @@ TEST_P(SyncfsTest, NewMappingAfterALazyUnmountNeedsAnOpenDirectory) {
   }
 }
 
-TEST_P(SyncfsTest, WritesSurviveAKillWithoutAnySync) {
-  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY);
+TEST_P(SyncfsTest, WritesWithTheSyncFlagSurviveAKill) {
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY | O_DSYNC);
   write_records(file, content_);
   kill_mount(get_mount_process(first_));
   EXPECT_TRUE(read_file(second_ / "file") == content_);

@@ -173,6 +173,22 @@ bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallLi
   return last_store != nullptr;
 }
 
+// The descriptor's write lease was revoked while it had a write that no sync had saved.
+bool reports_lost_write(const Call& call, const Call& fault, const CallList& calls) {
+  if ((call.operation != "write" && call.operation != "fsync" && call.operation != "close") ||
+      call.error_number != EIO || !can_expire_grants(fault) || call.client != fault.client ||
+      precedes(call, fault))
+    return false;
+  bool has_unsynced_write = false;
+  for (const Call* other : calls) {
+    if (other->client != call.client || other->object != call.object || !precedes(*other, call)) continue;
+    if (other->operation == "write" && other->error_number == 0 && !precedes(fault, *other))
+      has_unsynced_write = true;
+    if (other->operation == "fsync" || other->operation == "close") has_unsynced_write = false;
+  }
+  return has_unsynced_write;
+}
+
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
@@ -180,7 +196,7 @@ void check_errors(const CallList& calls, const CallList& faults, Violations& vio
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
                  uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls) ||
                  uses_mapping_with_lost_stores(*call, fault, calls) ||
-                 reports_loss_in_same_file(*call, fault, calls);
+                 reports_loss_in_same_file(*call, fault, calls) || reports_lost_write(*call, fault, calls);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});
@@ -335,6 +351,21 @@ void check_request_counts(const CallList& calls, Violations& violations) {
   }
 }
 
+// Returns the updates that are durable when they return, and each synced write with the end time of its sync.
+std::vector<Call> list_durable_updates(const CallList& calls) {
+  std::vector<Call> updates;
+  std::map<std::pair<std::string, Version>, const Call*> writes;
+  for (const Call* call : calls) {
+    if (call->error_number != 0) continue;
+    if (call->kind == CallKind::kUpdate || call->kind == CallKind::kAppend) updates.push_back(*call);
+    if (call->kind == CallKind::kBufferedUpdate) writes[{call->object, call->version}] = call;
+    if (call->kind != CallKind::kSync) continue;
+    if (const auto write = writes.extract({call->object, call->version}))
+      updates.emplace_back(*write.mapped()).end_time = call->end_time;
+  }
+  return updates;
+}
+
 void check_outage(const Call& fault, const CallList& durable_calls, Violations& violations) {
   if (fault.object != kNoMajority && fault.object != kNoConfigStore) return;
   const Call* acknowledged_call = find_call(durable_calls, [&](const Call& call) {
@@ -356,7 +387,9 @@ std::vector<Violation> check_calls(const std::vector<Call>& calls) {
   for (const Call& call : calls) sorted_calls.push_back(&call);
   std::ranges::sort(sorted_calls, {}, &Call::start_time);
   const CallList faults = select_calls(sorted_calls, {CallKind::kFault});
-  const CallList durable_calls = select_calls(sorted_calls, {CallKind::kUpdate, CallKind::kAppend});
+  const std::vector<Call> durable_updates = list_durable_updates(sorted_calls);
+  CallList durable_calls;
+  for (const Call& update : durable_updates) durable_calls.push_back(&update);
 
   Violations violations;
   check_errors(sorted_calls, faults, violations);

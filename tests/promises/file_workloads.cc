@@ -264,9 +264,13 @@ class AppendObject : public ResizingObject {
   static constexpr std::size_t kItemSize = 100;
 
   Status change_file(const RecordingClient& client, Version version) override {
-    return write_file(
-        client, {.path = get_path(), .open_flags = O_WRONLY | O_APPEND, .writes_per_sync = writes_per_sync_},
-        version, get_content(version).substr(get_size(version - 1)));
+    // An append obtains no write lease.
+    return write_file(client,
+                      {.path = get_path(),
+                       .open_flags = writes_per_sync_ == 1 ? O_WRONLY | O_APPEND : O_WRONLY,
+                       .offset = get_size(version - 1),
+                       .writes_per_sync = writes_per_sync_},
+                      version, get_content(version).substr(get_size(version - 1)));
   }
   [[nodiscard]] std::size_t get_size(Version version) const override { return version * kItemSize; }
   [[nodiscard]] std::string get_content(Version version) const override {

@@ -66,7 +66,8 @@ class LibraryFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
                                           std::uint32_t permissions) override {
     shoal_file* file = nullptr;
-    SHOAL_TRY(check_return_value(shoal_open(client_, path.c_str(), flags & ~O_APPEND, permissions, &file)));
+    const int open_flags = (flags & ~O_APPEND) | ((flags & O_ACCMODE) == O_WRONLY ? SHOAL_O_WRITE_BEHIND : 0);
+    SHOAL_TRY(check_return_value(shoal_open(client_, path.c_str(), open_flags, permissions, &file)));
     return std::unique_ptr<File>(std::make_unique<LibraryFile>(file, (flags & O_APPEND) != 0));
   }
 

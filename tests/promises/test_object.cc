@@ -140,9 +140,8 @@ Status TestObject::write_file(const RecordingClient& client, const WriteOptions&
               .is_mapped = options.access_method == AccessMethod::kMapping};
     SHOAL_ASSIGN(target.file, open_file(client, options.path, options.open_flags, options.access_method));
   }
-  const CallKind kind = target.is_mapped ? CallKind::kBufferedUpdate : CallKind::kUpdate;
   SHOAL_TRY(
-      target.client->record_change(describe_call(kind, "write", options.path, version),
+      target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", options.path, version),
                                    [&](FileSystem&) { return target.file->write(options.offset, content); }));
   unsynced_file_ = std::move(target);
   unsynced_file_.version = version;

@@ -26,7 +26,7 @@ FileWatches::FileWatches(Session& session)
 
 FileWatches::Interest FileWatches::add_interest(pb::SetRequest& mutation) {
   const InodeId inode_id = find_written_inode(mutation);
-  Interest interest;
+  Interest interest{.written_inode_id = inode_id};
   if (const auto position = watches_.find(inode_id); position != watches_.end()) {
     Watch& watch = *position->second;
     Grant& grant = watch.grant;
@@ -41,7 +41,7 @@ FileWatches::Interest FileWatches::add_interest(pb::SetRequest& mutation) {
     }
   } else if (inode_id != 0) {
     // No server notifies a session of its own change.
-    if (watches_creations_) unused_grants_[inode_id].reset();
+    if (watches_creations_ || requests_write_leases_) unused_grants_[inode_id].reset();
   } else if (watches_creations_ && creates_file(mutation)) {
     interest = {.is_creation = true, .sequence = ++last_sequence_};
     if (requests_write_leases_) interest.write_sequence = ++last_sequence_;
@@ -57,8 +57,16 @@ void FileWatches::record_reply(const Interest& interest, const pb::Outcome& outc
   const InodeId inode_id = outcome.attributes().inode_id();
   if (outcome.has_deferred_watchers() && session_.page_leases.contains(inode_id))
     session_.page_leases.at(inode_id).lock()->count_deferred_notification();
+  // A failed change may have taken effect.
+  if (const auto watch = watches_.find(interest.written_inode_id); watch != watches_.end() && inode_id == 0)
+    watch->second->grant.written_size.reset();
   if (const auto watch = watches_.find(inode_id); watch != watches_.end()) {
     Grant& grant = watch->second->grant;
+    if (const std::uint64_t version = get_inode_version(outcome.attributes());
+        version >= grant.written_version) {
+      grant.written_version = version;
+      grant.written_size = outcome.attributes().size();
+    }
     if (interest.write_sequence != 0 && interest.write_sequence == grant.write_sequence &&
         grant.write_lease_id == 0)
       grant.write_lease_id = outcome.write_lease_id();
@@ -74,7 +82,8 @@ void FileWatches::record_reply(const Interest& interest, const pb::Outcome& outc
                                             .write_lease_id = outcome.write_lease_id(),
                                             .epoch = outcome.watch_epoch(),
                                             .may_have_record = true,
-                                            .send_time = send_time},
+                                            .send_time = send_time,
+                                            .written_size = outcome.attributes().size()},
                                            session_.import_attributes(outcome.attributes())};
   }
 }
@@ -307,28 +316,46 @@ bool FileWatches::may_buffer_writes(InodeId inode_id) const {
          session_.get_loop().now() < watch->second->expiry_time;
 }
 
+std::optional<std::uint64_t> FileWatches::find_leased_size(InodeId inode_id) const {
+  return watches_.at(inode_id)->grant.written_size;
+}
+
+// The leader repeats its recall. A drain that waits for an unreachable set must not block the file's other
+// users, so the lease then ends first, and the buffered writes fail.
+void FileWatches::handle_write_recall(const std::shared_ptr<Watch>& watch) {
+  const MonotonicTime now = session_.get_loop().now();
+  watch->write_recall_time = watch->write_recall_time.value_or(now);
+  if (now >= *watch->write_recall_time + kWriteLeaseTimeout) send_write_release(watch->inode_id);
+  tasks_.spawn(release_write_lease(watch));
+}
+
 Task<> FileWatches::release_write_lease(std::shared_ptr<Watch> watch) {
   if (std::exchange(watch->is_draining, true)) co_return;
   if (const std::shared_ptr<FileCache> cache = watch->cache.lock()) co_await cache->drain_writes();
   watch->is_draining = false;
+  watch->write_recall_time.reset();
   watch->grant.write_sequence = watch->grant.write_lease_id = 0;
   watch->write_request_time = session_.get_loop().now() + kWriteRecallBackoff;
   // A later watch of the file may have its own write lease by now.
   if (const auto current = watches_.find(watch->inode_id);
       current == watches_.end() || current->second != watch)
     co_return;
+  send_write_release(watch->inode_id);
+}
+
+void FileWatches::send_write_release(InodeId inode_id) {
   pb::SetRequest request;
   request.set_session_id(session_.id);
   request.mutable_acknowledge_recall();
-  (*request.add_lease_releases() = make_release(watch->inode_id)).set_keeps_watch(true);
-  session_.send_cleanup(get_slot(watch->inode_id), std::move(request));
+  (*request.add_lease_releases() = make_release(inode_id)).set_keeps_watch(true);
+  session_.send_cleanup(get_slot(inode_id), std::move(request));
 }
 
 void FileWatches::handle_change(const pb::Recall& change) {
   if (abandoned_ids_.contains(change.inode_id())) return;
   if (const auto watch = watches_.find(change.inode_id());
       watch != watches_.end() && change.write_lease_id() != 0)
-    return tasks_.spawn(release_write_lease(watch->second));
+    return handle_write_recall(watch->second);
   // The leader repeats a notification for as long as the cache takes to apply it.
   if (running_notification_ids_.insert(change.acknowledgement().recall_id()).second)
     tasks_.spawn(apply_change(change));

@@ -43,6 +43,7 @@ class FileWatches {
 
   // What a mutation has requested.
   struct Interest {
+    InodeId written_inode_id = 0;
     bool is_creation = false;
     std::uint64_t sequence = 0;
     std::uint64_t write_sequence = 0;
@@ -67,6 +68,8 @@ class FileWatches {
   // While this is true, the file's cache may buffer a write: no other session uses the file before
   // FileCache::drain_writes has returned, or the lease is revoked. The cache must drain before stop_watch.
   [[nodiscard]] bool may_buffer_writes(InodeId inode_id) const;
+  // The file's size after the session's last change, if known. It is current while may_buffer_writes is true.
+  [[nodiscard]] std::optional<std::uint64_t> find_leased_size(InodeId inode_id) const;
 
   // For the recall of a page permit or a write lease before a change, and the notification after it.
   void handle_change(const pb::Recall& change);
@@ -95,6 +98,8 @@ class FileWatches {
     std::uint64_t epoch = 0;  // 0 while the watch is unlogged.
     bool may_have_record = false;
     MonotonicTime send_time;  // Of the latest grant or renewal.
+    std::optional<std::uint64_t> written_size;
+    std::uint64_t written_version = 0;
   };
 
   struct Watch {
@@ -111,6 +116,7 @@ class FileWatches {
     MonotonicTime lease_request_time = MonotonicTime::max();
     Duration lease_retry_delay{};
     MonotonicTime write_request_time;  // No write lease is requested earlier.
+    std::optional<MonotonicTime> write_recall_time;
     bool is_renewing = false;
     bool is_draining = false;
     std::weak_ptr<Notifier> start_finished;  // Of a start_watch call that is waiting for its grant.
@@ -134,7 +140,9 @@ class FileWatches {
   void apply_renewal(const WatchList& watches, const pb::WatchRenewal& renewal, MonotonicTime send_time);
   Task<> renew_periodically();
   Task<> apply_change(pb::Recall change);
+  void handle_write_recall(const std::shared_ptr<Watch>& watch);
   Task<> release_write_lease(std::shared_ptr<Watch> watch);
+  void send_write_release(InodeId inode_id);
 
   // These are in file_watch_leases.cc.
   bool try_apply_lease(Watch& watch);

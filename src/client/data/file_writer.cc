@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/bulk_memory.h"
 #include "client/data/file_holes.h"
 #include "client/names/lookup.h"
 #include "routing/call_age.h"
@@ -96,7 +97,7 @@ void FileWriter::set_admission_fields(pb::SetRequest& request) const {
 
 Task<Result<pb::Outcome>> FileWriter::write(std::uint64_t offset, Bytes content) {
   const std::uint64_t end = offset + content.size();
-  return modify({.offset = offset, .end = end, .content = std::move(content)});
+  return modify({.offset = offset, .end = end, .content = ChunkedContent(offset, {std::move(content)})});
 }
 
 Task<Status> FileWriter::allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) {
@@ -173,6 +174,7 @@ Task<Status> FileWriter::renew_append(std::uint64_t epoch) {
 }
 
 // Concurrent requests share the link but each has its own timeout, so the first batch is one chunk.
+// The WriteBudget has already fitted buffered writes to the link.
 Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modification,
                                                         const pb::StripeState& stripes,
                                                         std::uint32_t attempt_index) {
@@ -197,7 +199,7 @@ Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modi
   renewals.spawn(renew_periodically());
 
   const std::vector<ChunkRange> ranges = list_later_ranges(modification.offset, modification.end, stripes);
-  std::size_t batch_size = 1;
+  std::size_t batch_size = buffering_time_ != 0 ? ranges.size() : 1;
   for (std::span<const ChunkRange> remaining = ranges; !remaining.empty();) {
     const std::span<const ChunkRange> batch = remaining.first(std::min(batch_size, remaining.size()));
     remaining = remaining.subspan(batch.size());
@@ -217,6 +219,7 @@ Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modi
 // the ranges that were refused or discarded are written again.
 Task<Result<pb::Outcome>> FileWriter::modify_stripes(Modification modification) {
   const Interval indexes = get_later_chunks(modification.offset, modification.end);
+  const std::uint64_t length = modification.end - modification.offset;
   const bool is_hole = modification.content.empty();
   const Purpose purpose = is_hole ? pb::ReserveChunks::PURPOSE_HOLE : pb::ReserveChunks::PURPOSE_WRITE;
   modification.closes_write = true;
@@ -243,8 +246,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_stripes(Modification modification) 
         co_return outcome;
       SHOAL_CO_TRY(fence);
       ranges = list_unapplied_ranges(ranges, statuses, fence->offset());
-      applied_length_ = ranges.empty() ? modification.content.size()
-                                       : ranges.front().get_file_offset() - modification.offset;
+      applied_length_ = ranges.empty() ? length : ranges.front().get_file_offset() - modification.offset;
       co_return outcome;
     }
     SHOAL_CO_ASSIGN(reservation,
@@ -310,9 +312,8 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
   set_admission_fields(request);
-  const SetReply reply =
-      co_await session_.call_chunk_write(get_chunk_slot(inode_id_, range.index), std::move(request),
-                                         slice_payload(modification.content, modification.offset, range));
+  const SetReply reply = co_await session_.call_chunk_write(
+      get_chunk_slot(inode_id_, range.index), std::move(request), modification.content.get_payloads(range));
   co_return reply.get_status();
 }
 
@@ -324,6 +325,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_offset(modification.offset);
   write.set_finishes_append(modification.finishes_append);
   write.set_closes_write(modification.closes_write);
+  write.set_buffering_time(buffering_time_);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);
@@ -334,23 +336,39 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   std::vector<Bytes> payloads;
   if (modification.offset < kChunkSize) {
     const ChunkRange range = get_chunk_range(0, modification.offset, modification.end);
-    payloads = slice_payload(modification.content, modification.offset, range);
+    payloads = modification.content.get_payloads(range);
     if (payloads.empty()) write.set_hole_length(range.get_length());
   }
   co_return co_await call_inode(std::move(request), std::move(payloads));
 }
 
-// The inode's leader performs an append that carries its content, and gives a larger one an epoch.
 Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::uint64_t> expected_size,
                                              std::uint64_t turn_id) {
+  return append_pieces({std::move(content)}, expected_size, turn_id);
+}
+
+Task<Status> FileWriter::append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
+                                      std::int64_t modification_time) {
+  grant_.reset();  // The writes precede the session's locks.
+  buffering_time_ = modification_time;
+  co_return to_status(co_await append_pieces(std::move(pieces), expected_size, /*turn_id=*/0));
+}
+
+// The inode's leader performs an append that carries its content, and gives a larger one an epoch.
+Task<Result<pb::Outcome>> FileWriter::append_pieces(std::vector<Bytes> pieces,
+                                                    std::optional<std::uint64_t> expected_size,
+                                                    std::uint64_t turn_id) {
+  std::uint64_t length = 0;
+  for (const Bytes& piece : pieces) length += piece.size();
   std::vector<Bytes> payloads;
   // Beyond the first chunk the leader batches appends, and a batch has no condition.
-  if (expected_size.value_or(0) + content.size() <= kChunkSize) payloads.push_back(content);
+  if (expected_size.value_or(0) + length <= kChunkSize) payloads.push_back(concatenate(pieces));
   for (std::uint32_t attempt_index = 0;; ++attempt_index) {
     if (attempt_index != 0) SHOAL_CO_TRY(check_deadline());
     pb::SetRequest request;
     request.mutable_append()->set_inode_id(inode_id_);
-    request.mutable_append()->set_length(content.size());
+    request.mutable_append()->set_length(length);
+    request.mutable_append()->set_buffering_time(buffering_time_);
     request.mutable_append()->set_attempt_index(attempt_index);
     request.mutable_append()->set_turn_id(turn_id);
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
@@ -360,8 +378,10 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
       co_return reply.response.outcome();
     }
     const std::uint64_t offset = reply.response.outcome().offset();
-    const Modification modification{
-        .offset = offset, .end = offset + content.size(), .content = content, .finishes_append = true};
+    const Modification modification{.offset = offset,
+                                    .end = offset + length,
+                                    .content = ChunkedContent(offset, pieces),
+                                    .finishes_append = true};
     Result<pb::Outcome> outcome = co_await write_exclusively(
         modification, reply.response.outcome().attributes().stripes(), attempt_index);
     if (outcome) outcome->set_offset(offset);

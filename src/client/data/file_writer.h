@@ -8,6 +8,7 @@
 
 #include "client/cache/page_lease.h"
 #include "client/data/chunk_range.h"
+#include "client/data/chunked_content.h"
 #include "client/locks/lock_grant.h"
 #include "client/session.h"
 
@@ -33,6 +34,9 @@ class FileWriter {
   // Fails with kBusy if the file's size differs from `expected_size`.
   Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size,
                                    std::uint64_t turn_id);
+  // As append, for the buffered writes of a WriteQueue.
+  Task<Status> append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
+                            std::int64_t modification_time);
   // After a write has failed with kNoSpace, returns the length of its prefix that has taken effect.
   [[nodiscard]] std::size_t get_applied_length() const { return applied_length_; }
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
@@ -44,7 +48,7 @@ class FileWriter {
   struct Modification {
     std::uint64_t offset = 0;
     std::uint64_t end = 0;
-    Bytes content;
+    ChunkedContent content;
     bool finishes_append = false;
     bool closes_write = false;
     bool continues_hole = false;
@@ -58,6 +62,8 @@ class FileWriter {
   Task<Status> extend_file(std::uint64_t min_size);
   Task<Status> punch_hole(std::uint64_t offset, std::uint64_t length);
   Task<Result<pb::Outcome>> modify(Modification modification);
+  Task<Result<pb::Outcome>> append_pieces(std::vector<Bytes> pieces,
+                                          std::optional<std::uint64_t> expected_size, std::uint64_t turn_id);
   // For the holder of an append's epoch.
   Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
                                               const pb::StripeState& stripes, std::uint32_t attempt_index);
@@ -83,6 +89,7 @@ class FileWriter {
   MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
   MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
   std::size_t applied_length_ = 0;
+  std::int64_t buffering_time_ = 0;  // Not 0 in append_batch.
 };
 
 }  // namespace shoal

@@ -3,6 +3,7 @@
 #include "client/client.h"
 #include "client/data/file_reader.h"
 #include "client/data/file_writer.h"
+#include "client/data/write_watch.h"
 
 namespace shoal {
 namespace {
@@ -17,11 +18,12 @@ Task<Status> write_back(Session& session, InodeId inode_id, PageLease& page_leas
 
 class FileHandle final : public OpenFile {
  public:
-  FileHandle(Session& session, InodeId inode_id)
+  FileHandle(Session& session, InodeId inode_id, std::shared_ptr<WriteWatch> watch = nullptr)
       : session_(session),
         inode_id_(inode_id),
         page_lease_(PageLease::get_instance(session, inode_id)),
-        reader_(session, inode_id, *page_lease_) {
+        reader_(session, inode_id, *page_lease_),
+        watch_(std::move(watch)) {
     session_.add_handle(inode_id_);
   }
   ~FileHandle() override {
@@ -30,12 +32,15 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length) override {
+    if (queue_->has_writes()) co_await queue_->drain_writes();
+    if (has_buffered_) SHOAL_CO_TRY(queue_->check_losses(initial_loss_count_));
     PageLease::Access access{.pages = get_pages(offset, length)};
     const auto start = [&] { return read_pages(offset, length); };
     co_return co_await page_lease_->run_access(access, start);
   }
 
   Task<Result<Bytes>> read_pages(std::uint64_t offset, std::uint64_t length) override {
+    if (queue_->has_writes()) co_await queue_->drain_writes();
     co_return co_await reader_.read(offset, length, page_lease_->is_pinned(get_pages(offset, length)));
   }
 
@@ -50,6 +55,12 @@ class FileHandle final : public OpenFile {
                                        MonotonicTime call_start_time) override {
     SHOAL_CO_TRY(check_file_range(offset, content.size()));
     if (content.empty()) co_return content.size();
+    if (watch_) {
+      SHOAL_CO_ASSIGN(const std::optional<std::uint64_t> buffered_offset,
+                      co_await try_buffer_write(offset, content));
+      if (buffered_offset) co_return content.size();
+    }
+    SHOAL_CO_ASSIGN(const WriteQueue::Exclusion exclusion, co_await prepare_change());
     PageLease::Access access{.pages = get_pages(offset, content.size()), .may_extend_file = true};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     writer.set_call_start_time(call_start_time);
@@ -59,6 +70,20 @@ class FileHandle final : public OpenFile {
       co_return writer.get_applied_length();
     SHOAL_CO_TRY(status);
     co_return content.size();
+  }
+
+  Task<Result<std::optional<std::uint64_t>>> try_buffer_write(std::optional<std::uint64_t> offset,
+                                                              Bytes content) override {
+    SHOAL_CO_TRY(queue_->check_losses(initial_loss_count_));
+    std::optional<std::uint64_t> buffered_offset;
+    if (turn_id_ == 0) buffered_offset = co_await queue_->try_add_write(offset, std::move(content));
+    has_buffered_ |= buffered_offset.has_value();
+    co_return buffered_offset;
+  }
+
+  Task<Status> sync_writes() override {
+    co_await queue_->drain_writes();
+    co_return queue_->check_losses(initial_loss_count_);
   }
 
   Task<Status> write_pages(std::uint64_t offset, Bytes content) override {
@@ -97,6 +122,7 @@ class FileHandle final : public OpenFile {
   }
 
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode) override {
+    SHOAL_CO_ASSIGN(const WriteQueue::Exclusion exclusion, co_await prepare_change());
     PageLease::Access access{.pages = get_pages(offset, length), .may_extend_file = !mode.keeps_size};
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     const auto start = [&] { return writer.allocate_range(offset, length, mode); };
@@ -104,8 +130,20 @@ class FileHandle final : public OpenFile {
   }
 
  private:
+  Task<Result<WriteQueue::Exclusion>> prepare_change() {
+    WriteQueue::Exclusion exclusion = co_await queue_->exclude_writes();
+    SHOAL_CO_TRY(queue_->check_losses(initial_loss_count_));
+    co_return std::move(exclusion);
+  }
+
   Task<Result<std::uint64_t>> append_content(Bytes content, std::optional<std::uint64_t> expected_size) {
     if (content.empty()) co_return Error{ErrorCode::kInvalidArgument, "an append needs at least one byte"};
+    if (watch_) {
+      SHOAL_CO_ASSIGN(const std::optional<std::uint64_t> buffered_offset,
+                      co_await try_buffer_write(expected_size, content));
+      if (buffered_offset) co_return *buffered_offset;
+    }
+    SHOAL_CO_ASSIGN(const WriteQueue::Exclusion exclusion, co_await prepare_change());
     PageLease::Access access;
     FileWriter writer(session_, inode_id_, *page_lease_, access);
     const std::uint64_t turn_id = turn_id_;
@@ -125,6 +163,10 @@ class FileHandle final : public OpenFile {
   InodeId inode_id_;
   std::shared_ptr<PageLease> page_lease_;
   FileReader reader_;
+  std::shared_ptr<WriteWatch> watch_;  // Only from open_buffered_file.
+  std::shared_ptr<WriteQueue> queue_ = WriteQueue::get_instance(session_, inode_id_);
+  std::uint64_t initial_loss_count_ = queue_->get_loss_count();
+  bool has_buffered_ = false;
   std::uint64_t turn_id_ = 0;
   std::optional<std::uint64_t> turn_end_offset_;  // Of the turn's latest append.
 };
@@ -135,7 +177,25 @@ std::unique_ptr<OpenFile> Client::open_file(InodeId inode_id) {
   return std::make_unique<FileHandle>(*session_, inode_id);
 }
 
+Task<Result<std::unique_ptr<OpenFile>>> Client::open_buffered_file(InodeId inode_id) {
+  SHOAL_CO_ASSIGN(std::shared_ptr<WriteWatch> watch, co_await WriteWatch::start_watch(*session_, inode_id));
+  co_return std::unique_ptr<OpenFile>(std::make_unique<FileHandle>(*session_, inode_id, std::move(watch)));
+}
+
+Task<> Client::drain_writes() {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [inode_id, queue] : session_->write_queues) {
+    if (queue.lock()->has_writes()) inode_ids.push_back(inode_id);
+  }
+  std::ranges::sort(inode_ids);  // The map's order is not deterministic.
+  for (const InodeId inode_id : inode_ids) co_await drain_buffered_writes(*session_, inode_id);
+}
+
 FileWatches& Client::get_watches() { return session_->watches; }
+
+std::shared_ptr<WriteQueue> Client::get_write_queue(InodeId inode_id) {
+  return WriteQueue::get_instance(*session_, inode_id);
+}
 
 std::shared_ptr<PageLease> Client::get_page_lease(InodeId inode_id) {
   return PageLease::get_instance(*session_, inode_id);

@@ -2,6 +2,7 @@
 // See server/directories/share_leases.h and directory_time_collector.h.
 #include "base/common/safety_rule.h"
 #include "client/client.h"
+#include "client/data/write_queue.h"
 #include "client/names/lookup.h"
 #include "client/session.h"
 #include "protocol/inode_version.h"
@@ -14,6 +15,7 @@ constexpr Duration kDirectCallPeriod = 100ms;
 }  // namespace
 
 Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
+  co_await drain_buffered_writes(*session_, inode_id);
   const Timestamp last_change = session_->get_last_change(inode_id);
   LeaseRef lease;
   SHOAL_CO_ASSIGN(const pb::Attributes fetched,

@@ -192,13 +192,15 @@ Task<Status> FileSystem::write_file(Request& request, fuse_file_info info, std::
   const WriteArrival arrival = write_path.record_write_request(offset, length);
   const pid_t thread_id = request.get_thread_id();
   const MonotonicTime call_start_time = handle->slow_writes.take_start_time(thread_id, offset, loop_.now());
-  KernelWrite write{.arrival = arrival,
-                    .thread_id = thread_id,
-                    .offset = offset,
-                    .content = std::move(content),
-                    .is_append = (info.flags & O_APPEND) != 0,
-                    .is_in_page_cache = !is_direct_io(info),
-                    .call_start_time = call_start_time};
+  KernelWrite write{
+      .arrival = arrival,
+      .thread_id = thread_id,
+      .offset = offset,
+      .content = std::move(content),
+      .is_append = (info.flags & O_APPEND) != 0,
+      .is_in_page_cache = !is_direct_io(info),
+      .may_buffer = buffers_writes_ && is_direct_io(info) && (info.flags & (O_DSYNC | O_DIRECT)) == 0,
+      .call_start_time = call_start_time};
   if (write.is_in_page_cache) record_cached_pages(*handle->inode);
   const bool may_append = write.is_append || arrival.may_append;
   Task<Result<std::size_t>> unordered = identify_and_write(request.get_caller(), *handle, std::move(write));
@@ -239,7 +241,8 @@ Task<Status> FileSystem::sync_file(Request& request, std::uint64_t handle_id) {
   if (handle_id == WritebackProbe::kHandleId) co_return {};
   if (handle_id == kAllHandlesId) co_return co_await sync_file_system(request);
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  const Status status = handle->inode->locks ? co_await handle->inode->locks->confirm_locks() : Status();
+  Status status = co_await handle->file->sync_writes();
+  if (status && handle->inode->locks) status = co_await handle->inode->locks->confirm_locks();
   co_await handle->inode->cache->restore_size_for_appends();
   SHOAL_CO_TRY(
       files_.get_writeback_errors().take_error(handle->inode->permissions.inode_id, handle->error_cursor));

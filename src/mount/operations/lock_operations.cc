@@ -62,6 +62,7 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
 
 Task<Status> FileSystem::release_lock(Request& /*request*/, std::uint64_t handle_id, pb::FileLock range) {
   bind_to_handle(range, handle_id);
+  co_await files_.get_handle(handle_id)->inode->cache->drain_writes();
   co_return co_await files_.get_locks(handle_id).unlock(std::move(range));
 }
 

@@ -33,6 +33,7 @@ Task<Status> FileSystem::create_node(Request& request, NodeLocation location, Ne
 
 Task<Status> FileSystem::create_link(Request& request, NodeId node_id, NodeLocation location) {
   if ((node_id & kAliasBit) != 0) co_return refuse_alias(node_id);
+  SHOAL_CO_TRY(co_await save_buffered_writes(node_id));
   Attributes source{.inode_id = nodes_.get_inode_id(node_id)};
   if (options_.squashes_root) {
     SHOAL_CO_ASSIGN(source, co_await get_permissions(node_id));
@@ -110,6 +111,7 @@ Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, Nod
   const std::optional<NodeId> destination_id = lookup_history_.take_found_node(thread, destination);
   const NodeId moved_id = source_id.value_or(nodes_.find_directory(source).value_or(0));
   const NodeId replaced_id = destination_id.value_or(nodes_.find_directory(destination).value_or(0));
+  SHOAL_CO_TRY(co_await save_buffered_writes(source_id));
   SHOAL_CO_ASSIGN(const posix::Name old_name, co_await make_checked_name(request, source, source_id));
   const std::array<NodeId, 2> node_ids{moved_id, replaced_id};
   const Result<posix::Name> new_name = co_await make_checked_name(request, destination, destination_id);

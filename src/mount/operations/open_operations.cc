@@ -35,6 +35,10 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
   info.fh = files_.add_handle(node_id, permissions, flags);
   absl::Cleanup remove_handle = [&] { files_.remove_handle(info.fh); };
   const std::shared_ptr<CachedFile> cache = files_.find_cache(permissions.inode_id);
+  if (buffers_writes_ && is_writable(flags)) {
+    client_.get_write_queue(permissions.inode_id)
+        ->set_loss_handler(std::bind_front(&FileSystem::report_lost_writes, this, permissions.inode_id));
+  }
   info.direct_io = uses_direct_io(flags);
   if ((flags & O_ACCMODE) == O_RDWR)
     cache->get_remover().get_read_buffer_waiter().add_opener(request.get_thread_id());
@@ -103,6 +107,8 @@ Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
   if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   handle->inode->releases.record_close(info.fh, request.get_thread_id());
+  Status sync_status;
+  if (handle->is_writable || handle->inode->locks) sync_status = co_await handle->file->sync_writes();
   if (handle->inode->locks) {
     SHOAL_CO_TRY(
         co_await handle->inode->locks->unlock(make_whole_file_lock(info.lock_owner, /*is_flock=*/false)));
@@ -114,6 +120,7 @@ Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
       handle->is_writable && sync_barrier_.may_block_unmount() && !files_.allows_writable_mapping(),
       kArmTimeout);
   if (!handle->is_writable) co_return {};
+  SHOAL_CO_TRY(sync_status);
   co_return files_.get_writeback_errors().find_error(handle->inode->permissions.inode_id,
                                                      handle->error_cursor);
 }
@@ -134,6 +141,7 @@ Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
   accesses_.remove_handle(handle_id);
   // These are the locks of flock and F_OFD_SETLK. They are given up even if the request fails.
   if (handle->inode->locks) static_cast<void>(co_await handle->inode->locks->release_handle(handle_id));
+  if (handle->is_writable) co_await handle->inode->cache->drain_writes();
   files_.remove_handle(handle_id);
   if (handle->is_writable) sync_barrier_.notify_handle_removed();
 }

@@ -19,7 +19,34 @@ Task<Status> FileSystem::write_back_mappings(std::shared_ptr<OpenInode> inode, N
   co_return status;
 }
 
+void FileSystem::configure_write_behind() {
+  const bool receives_syncfs = sync_barrier_.receives_syncfs();
+  buffers_writes_ = options_.buffers_writes.value_or(receives_syncfs);
+  if (buffers_writes_) client_.get_watches().enable_write_leases();
+  loop_.get_logger().info("write-behind is {}; the kernel {} SYNCFS", buffers_writes_ ? "on" : "off",
+                          receives_syncfs ? "sends" : "sends no");
+}
+
+void FileSystem::report_lost_writes(InodeId inode_id, const Status& status) {
+  loop_.get_logger().error("{}", status.error().to_string());
+  files_.get_writeback_errors().record_error(inode_id, status);
+  if (!is_closing_) sync_barrier_.start_error_report();
+}
+
+Task<Status> FileSystem::save_buffered_writes(std::optional<NodeId> node_id) {
+  if (!node_id) {
+    co_await client_.drain_writes();
+  } else if (files_.find_inode(*node_id)) {
+    const std::shared_ptr<WriteQueue> queue = client_.get_write_queue(*node_id);
+    const std::uint64_t loss_count = queue->get_loss_count();
+    co_await queue->drain_writes();
+    co_return queue->check_losses(loss_count);
+  }
+  co_return {};
+}
+
 Task<Status> FileSystem::save_all_writes() {
+  co_await client_.drain_writes();
   // A later store to a mapping sends no request.
   if (files_.allows_writable_mapping()) co_await sync_barrier_.try_arm(kArmTimeout);
   std::vector<Task<Status>> writebacks;

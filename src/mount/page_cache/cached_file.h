@@ -15,6 +15,7 @@
 //   lease.
 #pragma once
 
+#include "client/data/write_queue.h"
 #include "mount/page_cache/page_filler.h"
 #include "mount/page_cache/write_path.h"
 
@@ -79,9 +80,12 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { file_.kernel_file.set_expiry_time(expiry_time); }
   Task<> remove_pages(PageRanges pages) override { return remover_.remove_pages(std::move(pages)); }
+  [[nodiscard]] bool has_buffered_writes() const override { return write_queue_->has_writes(); }
+  Task<> drain_writes() override { return write_queue_->drain_writes(); }
 
  private:
   FileState file_;
+  std::shared_ptr<WriteQueue> write_queue_ = file_.client.get_write_queue(file_.inode_id);
   std::int64_t last_change_time_;  // Of the last reply before the file was opened.
   KernelSizeUpdater sizes_{file_, [this] { updater_.schedule_update(); }};
   PageRemover remover_{file_};

@@ -225,8 +225,14 @@ Task<Result<std::size_t>> WritePath::apply_write(OpenFile& file, KernelWrite wri
     co_await remove_changed_pages(pages);
   }
   std::uint64_t offset = write.offset;
+  std::optional<std::uint64_t> buffered_offset;
+  if (write.may_buffer && !file_.has_filled) {
+    SHOAL_CO_ASSIGN(buffered_offset, co_await file.try_buffer_write(offset, write.content));
+  }
   bool is_appended = write.is_append;
-  if (write.is_append) {
+  if (buffered_offset) {
+    is_appended = true;
+  } else if (write.is_append) {
     SHOAL_CO_ASSIGN(offset, co_await file.append(std::move(write.content)));
   } else if (write.is_ambiguous) {
     SHOAL_CO_ASSIGN(is_appended, co_await try_append_at_offset(file, offset, write.content));

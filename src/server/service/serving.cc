@@ -122,6 +122,7 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
 
   co_await propose(leader, call, urgency);
 
+  response.set_is_nearly_full(leader.context.log.get_space().usable_bytes < kMinSpaceForBuffering);
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (leader.file_watches.finish_mutation(request, *response.mutable_outcome()))
     co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());

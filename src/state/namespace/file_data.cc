@@ -127,7 +127,12 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   if (request.has_data_epoch() && attributes.has_stripes() && state.command_version >= 3)
     attributes.mutable_stripes()->set_chunks_changed_at(state.get_clock());
   if (request.closes_write()) SHOAL_TRY(close_write(state, attributes));
+  const std::int64_t previous_time = attributes.modification_time();
   update_modification_time(state, attributes, state.get_clock());
+  // The client's estimate must neither repeat an earlier time nor lie in the future.
+  if (const std::int64_t commit_time = attributes.modification_time();
+      request.buffering_time() != 0 && previous_time < commit_time)
+    attributes.set_modification_time(std::clamp(request.buffering_time(), previous_time + 1, commit_time));
   save_inode(state, inode, outcome);
   return {};
 }
@@ -177,6 +182,7 @@ Status append_to_file(SetState& state, const pb::Append& request, std::uint32_t 
     pb::WriteInode write;
     write.set_inode_id(request.inode_id());
     write.set_offset(attributes.size());
+    write.set_buffering_time(request.buffering_time());
     return apply_write(state, inode, write, payload_size, outcome);
   }
   if (payload_size == request.length() && state.command_version != 0) return ErrorCode::kStalePlan;

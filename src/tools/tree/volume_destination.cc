@@ -200,7 +200,7 @@ class VolumeDestination final : public DestinationDirectory {
   Task<Status> write_extents(OpenFile& file, ExtentReader& reader) {
     while (!progress_.is_stopping) {
       SHOAL_CO_ASSIGN(const DataExtent extent, co_await reader.read_extent());
-      if (extent.content.empty()) co_return {};
+      if (extent.content.empty()) co_return co_await file.sync_writes();
       SHOAL_CO_TRY(co_await file.write(extent.offset, extent.content));
       progress_.byte_count += extent.content.size();
     }
@@ -211,7 +211,8 @@ class VolumeDestination final : public DestinationDirectory {
     SHOAL_CO_TRY(co_await set_extended_attributes(inode.inode_id, file.metadata));
     if (!file.reader) co_return {};
     {
-      const std::unique_ptr<OpenFile> handle = client_.open_file(inode.inode_id);
+      SHOAL_CO_ASSIGN(const std::unique_ptr<OpenFile> handle,
+                      co_await client_.open_buffered_file(inode.inode_id));
       SHOAL_CO_TRY(co_await write_extents(*handle, *file.reader));
     }
     const Attributes& source = file.metadata.attributes;

@@ -21,6 +21,8 @@ def parse_times(status):
 class Library:
     """library.NAME(...) calls shoal_NAME(...). An error is a negative errno, or an OSError if `raises_errors`."""
 
+    O_WRITE_BEHIND = 0x40000000
+
     def __init__(self, raises_errors=False):
         self.raises_errors = raises_errors
         self.functions = ctypes.CDLL(BUILD_DIRECTORY + "/lib/libshoal.so")

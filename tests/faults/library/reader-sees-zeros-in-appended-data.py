@@ -69,7 +69,8 @@ def test_reads():
     wrong_count = 0
     try:
         for _ in range(MAX_ROUND_COUNT):
-            writer = clients[0].open_file("library-file", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | Library.O_WRITE_BEHIND
+            writer = clients[0].open_file("library-file", flags)
             reader = clients[-1].open_file("library-file", os.O_RDONLY)
             wrong_count += count_wrong_reads(
                 "library",

@@ -23,7 +23,7 @@ def list_records(writer_index):
 
 def append_records(config, writer_index):
     library = Library()
-    file = Client(config).open_file(f"log-{writer_index}", os.O_WRONLY | os.O_CREAT)
+    file = Client(config).open_file(f"log-{writer_index}", os.O_WRONLY | os.O_CREAT | Library.O_WRITE_BEHIND)
     for record_index, record in enumerate(list_records(writer_index)):
         library.check_result(library.append(file, record, len(record), None))
         if IS_CONTROL:

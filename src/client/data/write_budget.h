@@ -1,0 +1,37 @@
+// Bounds the buffered writes of one session by memory, and by the time that saving them takes.
+#pragma once
+
+#include "base/common/units.h"
+#include "base/runtime/event_loop.h"
+
+namespace shoal {
+
+class WriteBudget {
+ public:
+  static constexpr std::size_t kMinLimit = 4 * kMiB;
+  static constexpr std::size_t kMaxLimit = 32 * kMiB;
+
+  explicit WriteBudget(EventLoop& loop) : loop_(loop) {}
+
+  [[nodiscard]] bool has_capacity(std::size_t byte_count) const {
+    return used_bytes_ == 0 || used_bytes_ + byte_count <= limit_;
+  }
+  // A file fills one batch while it sends another.
+  [[nodiscard]] std::size_t get_max_batch_bytes() const { return limit_ / 2; }
+  void acquire_bytes(std::size_t byte_count) { used_bytes_ += byte_count; }
+  void release_bytes(std::size_t byte_count) { used_bytes_ -= byte_count; }
+  // Call it before the batch's release_bytes.
+  void record_batch_duration(Duration duration);
+
+  // Suspends buffering, so that the write that does not fit gets the ENOSPC.
+  void record_nearly_full_set();
+  [[nodiscard]] bool is_suspended() const { return loop_.now() < resumption_time_; }
+
+ private:
+  EventLoop& loop_;
+  std::size_t limit_ = kMinLimit;
+  std::size_t used_bytes_ = 0;
+  MonotonicTime resumption_time_;
+};
+
+}  // namespace shoal

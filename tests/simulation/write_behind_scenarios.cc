@@ -1,0 +1,111 @@
+// Buffered writes: their cost, their visibility, and what remains of them after a fault.
+#include "simulation/failure.h"
+#include "simulation/file_authority.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+
+namespace shoal::simulation {
+namespace {
+
+class WriteBehindTestBed : public TestBed {
+ public:
+  WriteBehindTestBed(Simulation& simulation, int set_count)
+      : TestBed(simulation, generate_cluster_options(simulation, set_count, kNeverWideningThreshold),
+                kNoWorkers) {
+    simulation.run_for(5s);
+    file = run_call(writer.client.open_buffered_file(inode_id));
+    write_record(1);  // Obtains the write lease.
+  }
+
+  template <typename T>
+  T run_call(Task<Result<T>> call) {
+    return expect_value(get_simulation().run_task(std::move(call)), "a call");
+  }
+  Status try_write_record(std::size_t length) {
+    const std::string record(length, static_cast<char>('a' + record_ends.size() % 26));
+    SHOAL_TRY(get_simulation().run_task(file->write(expected.size(), Bytes(record))));
+    record_ends.insert((expected += record).size());
+    return {};
+  }
+  void write_record(std::size_t length) { expect_value(try_write_record(length), "write"); }
+  void write_random_records(int count) {
+    for (int index = 0; index < count; ++index) {
+      const bool is_large = get_simulation().get_random().generate_bool();
+      write_record(1 + writer.client.get_router().get_loop().generate_random() % (is_large ? 700'000 : 100));
+    }
+  }
+  std::string read_content(Client& client) {
+    return std::string(run_call(client.open_file(inode_id)->read(0, expected.size() + 1)).view());
+  }
+  void expect_prefix(const std::string& actual) const {
+    expect_true(expected.starts_with(actual) && record_ends.contains(actual.size()),
+                "the file's {} bytes are not a prefix of whole writes", actual.size());
+  }
+
+  const ClientConnection writer = connect_client("writer");
+  const InodeId inode_id = create_unrecorded_file();
+  std::unique_ptr<OpenFile> file;
+  std::string expected;
+  std::set<std::size_t> record_ends;
+};
+
+void run_merged_writes(Simulation& simulation) {
+  WriteBehindTestBed test_bed(simulation, 1);
+  std::set<std::uint64_t> batch_offsets;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    expect_true(!packet.is_request(pb::SetRequest::kWriteInode), "a write was not buffered");
+    if (packet.is_request(pb::SetRequest::kAppend))
+      batch_offsets.insert(packet.request.append().expected_size());
+    return 0s;
+  });
+  for (int index = 0; index < 200; ++index) test_bed.write_record(100);
+  test_bed.run_call(test_bed.file->sync_writes());
+  expect_true(batch_offsets.size() <= 10, "200 writes took {} batches", batch_offsets.size());
+  expect_true(test_bed.read_content(test_bed.get_client()) == test_bed.expected, "a synced write is missing");
+}
+
+void run_visible_buffered_writes(Simulation& simulation) {
+  WriteBehindTestBed test_bed(simulation, 2);
+  for (int round = 0; round < 6; ++round) {
+    test_bed.write_random_records(8);
+    if (round == 2) move_file_authority(test_bed, test_bed.inode_id);
+    Client& reader = simulation.get_random().generate_bool() ? test_bed.get_client() : test_bed.writer.client;
+    if (simulation.get_random().generate_bool()) {
+      expect_true(
+          test_bed.run_call(reader.get_attributes(test_bed.inode_id)).size == test_bed.expected.size(),
+          "the size lacks a buffered write");
+    }
+    expect_true(test_bed.read_content(reader) == test_bed.expected, "a read missed a buffered write");
+    simulation.run_for(3s);
+  }
+  test_bed.run_call(test_bed.file->sync_writes());
+}
+
+void run_lost_buffered_writes(Simulation& simulation) {
+  WriteBehindTestBed test_bed(simulation, 2);
+  test_bed.write_random_records(6);
+  test_bed.run_call(test_bed.file->sync_writes());
+  const std::size_t synced_size = test_bed.expected.size();
+  test_bed.write_random_records(12);
+  simulation.run_for(simulation.get_random().generate_duration(0ms, 40ms));
+  test_bed.write_record(10);
+  simulation.get_network().isolate("writer");
+  const std::string prefix = test_bed.read_content(test_bed.get_client());
+  test_bed.expect_prefix(prefix);
+  expect_true(prefix.size() >= synced_size, "a synced write is missing");
+  simulation.get_network().heal();
+  const bool is_complete = prefix == test_bed.expected;
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    expect_true(static_cast<bool>(simulation.run_task(test_bed.file->sync_writes())) == is_complete,
+                "the result of a sync contradicts is_complete={}", is_complete);
+    expect_true(is_complete || !test_bed.try_write_record(10), "a write succeeded after a loss");
+  }
+  expect_true(test_bed.read_content(test_bed.get_client()) == prefix, "a lost write took effect later");
+}
+
+const DirectedScenarios kScenarios{{"merged-writes", run_merged_writes},
+                                   {"visible-buffered-writes", run_visible_buffered_writes},
+                                   {"lost-buffered-writes", run_lost_buffered_writes}};
+
+}  // namespace
+}  // namespace shoal::simulation
