@@ -31,6 +31,7 @@ std::set<pid_t> list_process_threads(const std::set<pid_t>& thread_ids) {
 std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id) {
   std::vector<DirectReader> readers;
   for (const pid_t thread_id : list_process_threads(thread_ids)) {
+    if (!may_be_in_direct_io(thread_id)) continue;
     // read_system_call_text would keep a descriptor for each thread.
     std::string text;
     std::getline(std::ifstream(make_thread_file_path(thread_id, "syscall")), text);
