@@ -81,6 +81,7 @@ class FileSystem {
   Task<Status> remove_directory(Request& request, NodeLocation location);
   Task<Status> fail_rename(pid_t thread_id, NodeId source_parent, NodeId destination_parent, Error error,
                            std::array<NodeId, 2> node_ids);
+  Task<Status> try_rename(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
   Task<Status> rename_entry(Request& request, NodeLocation source, NodeLocation destination, unsigned flags);
 
   // Inodes.

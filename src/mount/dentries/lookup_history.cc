@@ -16,6 +16,12 @@ std::size_t LookupHistory::hash_lookup(CallingThread thread, const NodeLocation&
 
 void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id) {
   const std::size_t hash = hash_lookup(thread, location);
+  // Any missing name but the destination ends a rename. A name's first LOOKUP can be only a revalidation.
+  if (const std::size_t* destination_hash = stale_renames_.find(thread.thread_id);
+      destination_hash != nullptr && node_id == 0 && *destination_hash != hash) {
+    const ThreadState* state = threads_.find(thread.get_key());
+    if (state != nullptr && state->location_hash == hash) forget_stale_rename(thread.thread_id);
+  }
   const FoundNode* previous = found_nodes_.find(hash);
   const bool is_ambiguous = thread.thread_id == 0 && previous != nullptr && previous->node_id != node_id;
   FoundNode& found = found_nodes_[hash];

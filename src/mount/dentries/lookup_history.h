@@ -72,6 +72,16 @@ class LookupHistory {
   // True if the thread's previous request was such a GETATTR below `node_id`, as it is when it follows "..".
   bool has_left_removed_directory(CallingThread thread, NodeId node_id);
 
+  // For a RENAME that fails with ESTALE. The kernel repeats the call only once.
+  void record_stale_rename(CallingThread thread, const NodeLocation& destination) {
+    stale_renames_[thread.thread_id] = hash_lookup(thread, destination);
+  }
+  // True if the thread's RENAME can belong to that repetition, so that its caller would see another ESTALE.
+  bool may_repeat_rename(pid_t thread_id) {
+    return thread_id == 0 || stale_renames_.find(thread_id) != nullptr;
+  }
+  void forget_stale_rename(pid_t thread_id) { stale_renames_.erase(thread_id); }
+
   // For a RENAME into `directory`, which another client has removed.
   void record_removed_destination(pid_t thread_id, NodeId directory) {
     removed_destinations_[thread_id] = directory;
@@ -106,6 +116,7 @@ class LookupHistory {
   GenerationCache<std::uint64_t, ThreadState> threads_{kCapacity};
   absl::flat_hash_map<pid_t, SkippedMove> skipped_moves_;
   GenerationCache<pid_t, NodeId> removed_destinations_{kCapacity};
+  GenerationCache<pid_t, std::size_t> stale_renames_{kCapacity};  // With hash_lookup of the destination.
 };
 
 }  // namespace shoal

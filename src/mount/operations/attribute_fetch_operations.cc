@@ -105,7 +105,10 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
     // See fail_rename.
     const std::optional<SystemCall> call = co_await find_native_call(loop_, kernel_, request.get_thread_id(),
                                                                      RestartDetector::kSystemCallTimeout);
-    if (call && is_rename(*call)) co_return ErrorCode::kNotFound;
+    if (call && is_rename(*call)) {
+      lookup_history_.forget_stale_rename(request.get_thread_id());
+      co_return ErrorCode::kNotFound;
+    }
   }
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;

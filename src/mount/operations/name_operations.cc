@@ -81,15 +81,17 @@ Task<Status> FileSystem::remove_directory(Request& request, NodeLocation locatio
 Task<Status> FileSystem::fail_rename(pid_t thread_id, NodeId source_parent, NodeId destination_parent,
                                      Error error, std::array<NodeId, 2> node_ids) {
   if (error.code != ErrorCode::kNotFound) co_return error;
-  const Result<Attributes> destination = co_await get_permissions(destination_parent);
-  if (destination.code() == ErrorCode::kNotFound) {
-    lookup_history_.record_removed_destination(thread_id, destination_parent);
-    co_return ErrorCode::kStaleHandle;
+  if (!lookup_history_.may_repeat_rename(thread_id)) {
+    const Result<Attributes> destination = co_await get_permissions(destination_parent);
+    if (destination.code() == ErrorCode::kNotFound) {
+      lookup_history_.record_removed_destination(thread_id, destination_parent);
+      co_return ErrorCode::kStaleHandle;
+    }
+    const bool is_replaced_file_open = std::ranges::any_of(
+        files_.list_handle_ids(),
+        [&](std::uint64_t handle_id) { return files_.get_handle(handle_id)->node_id == node_ids[1]; });
+    if (is_replaced_file_open) co_return ErrorCode::kStaleHandle;
   }
-  const bool is_replaced_file_open = std::ranges::any_of(
-      files_.list_handle_ids(),
-      [&](std::uint64_t handle_id) { return files_.get_handle(handle_id)->node_id == node_ids[1]; });
-  if (is_replaced_file_open) co_return ErrorCode::kStaleHandle;
   for (const NodeId node_id : node_ids) {
     if (!nodes_.find_attributes(node_id)) continue;
     const NodeLocation location = nodes_.get_location(node_id);
@@ -103,6 +105,18 @@ Task<Status> FileSystem::fail_rename(pid_t thread_id, NodeId source_parent, Node
 
 Task<Status> FileSystem::rename_entry(Request& request, NodeLocation source, NodeLocation destination,
                                       unsigned flags) {
+  const CallingThread thread = request.get_thread();
+  const Status status = co_await try_rename(request, std::move(source), destination, flags);
+  if (status.code() == ErrorCode::kStaleHandle) {
+    lookup_history_.record_stale_rename(thread, destination);
+  } else {
+    lookup_history_.forget_stale_rename(thread.thread_id);
+  }
+  co_return status;
+}
+
+Task<Status> FileSystem::try_rename(Request& request, NodeLocation source, NodeLocation destination,
+                                    unsigned flags) {
   const CallingThread thread = request.get_thread();
   lookup_history_.finish_rename(thread);
   if (lookup_history_.must_restart_call(thread, /*is_rename=*/true)) co_return ErrorCode::kStaleHandle;
