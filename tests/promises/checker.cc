@@ -96,7 +96,7 @@ bool uses_mapping_of_killed_mount(const Call& call, const Call& fault) {
 // The fence of a client that may have stored to a file fails the page faults of the mounts that shared it.
 // A mount that has restarted since then shared nothing. The first request for a page of that client causes
 // the fence, however late. So after the expiry of its lease, one successful load excludes SIGBUS for that
-// word.
+// word. So does a SIGBUS of that word before the caller's mapping was created.
 bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const CallList& calls) {
   // The last renewal can precede the fault by 1 s, and a leader counts whole seconds.
   constexpr Duration kMinFenceDelay = kMinExpiryDuration - 2s;
@@ -113,10 +113,15 @@ bool uses_mapping_with_lost_stores(const Call& call, const Call& fault, const Ca
            other.error_number == 0 && other.start_time - fault.end_time >= kMinExpiryDuration &&
            precedes(other, call);
   };
+  const auto is_sigbus_of_earlier_mapping = [&](const Call& other) {
+    return other.client == call.client && other.object == call.object && other.result == call.result &&
+           precedes(fault, other) && call.start_time - other.end_time >= kMaxMappingAge;
+  };
   return (fault.object == kClientKilled || can_expire_grants(fault)) &&
          call.result.ends_with(make_system_error(EIO, "SIGBUS").message) &&
          call.end_time - fault.start_time >= kMinFenceDelay &&
          find_call(calls, is_load_after_expiry) == nullptr &&
+         find_call(calls, is_sigbus_of_earlier_mapping) == nullptr &&
          find_call(calls, is_writable_open_by_holder) != nullptr &&
          find_call(calls, is_restart_of_caller) == nullptr;
 }

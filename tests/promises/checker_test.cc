@@ -158,6 +158,22 @@ TEST(MappingCheckTest, AllowsSigbusOnASurvivingMountUntilALoadOfThatWordSucceeds
   }
 }
 
+TEST(MappingCheckTest, ReportsSigbusThatOutlastsAMapping) {
+  const Call fault = make_fault(10, 20, kClientKilled);
+  Call open = make_call(CallKind::kStep, 5, 6);
+  open.operation = "open-read-write";
+  const auto make_failed_load = [](int start_ms) {
+    Call load = make_call(CallKind::kObservation, start_ms, start_ms + 1, 0, EIO);
+    load.client = "survivor";
+    load.result = make_system_error(EIO, "SIGBUS").message;
+    return load;
+  };
+  EXPECT_THAT(find_violated_rules({open, fault, make_failed_load(100'000), make_failed_load(140'000)}),
+              IsEmpty());
+  EXPECT_THAT(find_violated_rules({open, fault, make_failed_load(100'000), make_failed_load(150'000)}),
+              ElementsAre("application-error"));
+}
+
 TEST(MappingCheckTest, AllowsALateMsyncToFailOnlyForAStoreThatWasIsolated) {
   const Call fault = make_fault(10, 12'020, kClientIsolated);
   Call sync = make_call(CallKind::kSync, 12'030, 12'031, 1, EIO);

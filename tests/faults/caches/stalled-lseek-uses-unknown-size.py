@@ -40,13 +40,16 @@ def check_position():
     os.utime(toucher.path + "/file")  # An explicit time would wait for the holder, and fence it.
     seek = start_call(b"invalidate_inode_pages2", os.lseek, descriptor, 0, os.SEEK_END)
     require_timing(not copy.done(), "sendfile did not keep the page locked")
-    if not IS_CONTROL and not seek.done():
+    is_reader_partitioned = not IS_CONTROL and not seek.done()
+    if is_reader_partitioned:
         reader.start_partition()
         require_within(lambda: has_size_expired(descriptor), 60, "the watchdog has raised the size")
         require_timing(not seek.done(), "lseek returned before the watch expired")
     error = seek.exception()
     holder.end_partition()
-    return not error and seek.result() != SIZE and f"lseek gave position={seek.result()} for size={SIZE}"
+    if error:
+        return not is_reader_partitioned and f"lseek failed on a connected mount: {error}"
+    return seek.result() != SIZE and f"lseek gave position={seek.result()} for size={SIZE}"
 
 
 run_test(check_position)
