@@ -6,13 +6,13 @@
 | A split write tears a chunk | `unaligned-buffer-tears-chunk` | Fixed. Open for two writes of which one is asynchronous or untraceable, and no bug if they are asynchronous with `O_DIRECT` | [split-calls.md](split-calls.md) |
 | An append lands inside a long one | `large-appends-interleave.hidden-caller`, `asynchronous-appends-interleave` | Fixed. Open for a vectored call that is untraceable, or synchronous and not decoded | The same |
 | A split or cached read mixes two versions | `unaligned-buffer-tears-chunk.read`, `untraceable-read-mixes-two-writes` | No bug | ext4, below. P1 to P6 promise nothing about a read that overlaps a write |
-| A ring in the program's memory, a reused entry or an untraceable caller repeats a range | `unmapped-ring-loses-position` | No fix is possible. No second model has read this argument | [Below](#an-entry-that-the-mount-cannot-read) |
+| A ring in the program's memory, a reused entry or an untraceable caller repeats a range | `unmapped-ring-loses-position` | No fix is possible. [A second model](verdicts.md#second-readings) could not refute it | [Below](#an-entry-that-the-mount-cannot-read) |
 | `io_uring` does not advance the position | `io-uring-position-never-advances`, `io-uring-reads-quiet-file` | No fix is possible on a direct handle. Both tests get `EIO` | Below |
 | A plain call repeats the range of an `io_uring` call | `plain-call-repeats-io-uring-range` | A clear error | [The second review](#a-second-models-review) |
 | A read repeats the range of an `io_uring` write, or the reverse | `opposite-call-repeats-io-uring-range` | A clear error. Open after an extending write, on a kernel build that does not advance the position after one | This kernel does advance it, so an error would only refuse a correct `read` after `lseek` |
 | An untraceable caller's next append gives `EBUSY` | `untraceable-append-fails-beside-truncation`, `.split` | Fixed beside a truncation. The error remains beside an extension, a failover or a stall | [split-calls.md](split-calls.md) |
 | An untraceable `RWF_NOAPPEND` write appends | `untraceable-noappend-write-appends` | No fix is possible | Below |
-| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | Fixed for both tests, or a clear error after 5 s. Four cases of a synchronous, traceable reader are open. No fix is possible for other readers | [bug-direct-read-into-mapping.md](bug-direct-read-into-mapping.md), and below |
+| A direct read into a mapping is lost | `direct-read-into-mapping-is-lost`, `.remapped` | From Linux 6.16, fixed for both tests, or a clear error after 5 s. Four cases of a synchronous, traceable reader are open. No fix is possible for other readers | [bug-direct-read-into-mapping.md](bug-direct-read-into-mapping.md), and below |
 | Read-ahead keeps a closed file's lock | `read-ahead-of-other-thread-keeps-lock`, `.hidden-caller` | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | A thread with a synchronous READ sleeps only in `request_wait_answer`. If `wchan` names a function outside FUSE, or the thread has used 10 ms of CPU since, the READ is read-ahead and can fail |
 
 ## Reads beside a write on ext4

@@ -11,11 +11,11 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 | A stalled rename | `stalled-hidden-rename-keeps-old-parent` | Fixed | Likewise |
 | `mkdir` of a moved directory | `mkdir-through-temporary-node-gives-estale` | Fixed | Likewise. Lock contention can still give `ESTALE` |
 | `inotify` in a moved directory | `creation-misses-inotify` | Fixed in part | Likewise. Open for a repeated call, and for a name that equals its directory's: both still get a temporary node |
-| A directory's lock | `directory-lock-has-two-holders` | No fix is possible. This argument has had no second reading | `fuse_dir_operations` has no `flock` or `lock`, so the kernel decides without a request. Let two mounts have the directory open, and no lock. A nonblocking lock must succeed on whichever calls first, so both kernels must be ready to grant it, and both do if both call. The token [below](#attempts-to-refute) only exchanges that for a false `EWOULDBLOCK`, which tells a program that another instance runs |
+| A directory's lock | `directory-lock-has-two-holders` | No fix is possible. [A second model](verdicts.md#second-readings) could not refute this argument | `fuse_dir_operations` has no `flock` or `lock`, so the kernel decides without a request. Let two mounts have the directory open, and no lock. A nonblocking lock must succeed on whichever calls first, so both kernels must be ready to grant it, and both do if both call. The token [below](#attempts-to-refute) only exchanges that for a false `EWOULDBLOCK`, which tells a program that another instance runs |
 | `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify` and FIFOs. Open for leases | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
 | `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too. Otherwise open | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
 | `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
-| The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination` | Fixed. Open for a destination that only `O_PATH` holds | Both failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. A call that loses its source twice gets `ESTALE`, so a destination without a handle keeps the former reply |
+| The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination` | Fixed. Open for a destination that only `O_PATH` holds, and [two more cases](#estale-after-a-failed-rename) | Both failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. A destination without a handle keeps the former reply |
 | `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
 | A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | A clear error, in part | It passes without a marker. The scan enters the namespaces that a bind mount or descriptor holds, and the lookup gives `EINTR`. Open for a mount process that may not enter them, a namespace of one thread, and a detached tree |
 | The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | A clear error. Open for `getcwd` with mounts below | The calls give `ESTALE`. `getcwd` gave the old path without end, and now fails (`unprivileged-mount-keeps-old-getcwd`). Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |
@@ -43,3 +43,16 @@ The second model read `fs/fuse/dir.c` and `__d_unalias`. Its designs are on pape
 | `getcwd` | A running watchdog could unhash the working directories without mounts below them, which gives `ENOENT` | Refuted for that case. Not built: every pause would fail `getcwd`, with or without a rename. Nothing can act if the watchdog is frozen too |
 | A new file shows as deleted | Give the creator's negative dentry a timeout, or create the file during its LOOKUP | Stands. The first hides a committed file from a lookup that follows another mount's. The second gives `O_EXCL` a false `EEXIST` |
 | A locked old parent | Unhash the old dentry first, or fail the request of the lock's holder | Stands. `fuse_reverse_inval_entry` needs the same lock, `__d_unalias` takes it for an unhashed alias too, and a preempted holder has no request |
+
+## `ESTALE` after a failed rename
+
+The kernel repeats a call only once, so the first fix showed `ESTALE` to programs where `ENOENT` was right. `failed-rename-gives-estale` fails with it.
+
+| Workload | Renames with `ESTALE` | From another PID namespace |
+|---|--:|--:|
+| Three mounts publish through one temporary name, beside readers | 1 of 586 | 0 of 355 |
+| Another mount creates and removes the source | 16 of 3,150 | 359 of 1,360 |
+| It does so with the destination's directory | 2 of 9,827 | 29 of 5,169 |
+
+All are now 0: a RENAME that may be the repetition gets `ENOENT`, and `/proc` then shows the file as deleted. Callers in another PID namespace share thread id 0, so each of their RENAMEs may be one.
+A first version took any missed LOOKUP for the end of the repetition, and left 0.3% to 1%: a failed revalidation precedes a second LOOKUP, which can find a new file.

@@ -26,12 +26,12 @@ Each test under "Fixed" fails on 69df01d7. `space-admission.md` has the design.
 
 ## Failed writebacks
 
-No second model has checked this verdict.
+This verdict rests on the manual page, since [a full ext4 behaves differently](verdicts.md#second-readings).
 
 | Question | Answer |
 |---|---|
 | Do the manual pages permit it? | mmap(2) and msync(2) guarantee no writeback before `msync`, which calls `vfs_fsync_range`. msync(2) lists no I/O error at all. fsync(2) lists `ENOSPC` for space that runs out during the sync, and for file systems that do not allocate at the write |
-| What does ext4 do? | On a sparse loop device in a tmpfs of 24 MiB, stores to 64 MiB of cached holes succeeded, and `msync` gave `ENOSPC`. If the file system itself is full, ext4 raises `SIGBUS` at the store instead (not tested) |
+| What does ext4 do? | On a sparse loop device in a tmpfs of 24 MiB, stores to 64 MiB of cached holes succeeded, and `msync` gave `ENOSPC`. If the file system itself is full, ext4 raises `SIGBUS` at the store instead |
 | Could the mount refuse the store? | `fuse_page_mkwrite` sends no request. Only a replicated reservation for every cached hole could replace it, and loads would then take space |
 | Is a promise broken? | P1 covers a store once `msync` or `fsync` has succeeded |
 | Is anything silent? | The test requires `ENOSPC` from `msync` and from another descriptor's `fsync`, `SIGBUS` from a later load, and whole pages. Before, it required that the stores be saved, and was an expected failure. The long rebuild and another program's files end in the same refusal (read, not tested) |

@@ -38,9 +38,9 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 
 | Row | Verdict | Evidence |
 |---|---|---|
-| A direct read into a mapping | Fixed for a synchronous, traceable reader that sleeps in its I/O, with four open cases. No fix for others | [calls](verdicts-calls.md) |
+| A direct read into a mapping | Fixed for a synchronous, traceable reader that sleeps in its I/O, with four open cases. Open before Linux 6.16. No fix for others | [calls](verdicts-calls.md) |
 | `sync` and `syncfs` | Fixed with SYNCFS. With the barrier, no fix for `sync`. A kill during `syncfs` is a clear error before Linux 6.15, apart from one race. Otherwise open | [syncfs](verdicts-syncfs.md) |
-| `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry, which awaits a second reading | [calls](verdicts-calls.md) |
+| `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry | [calls](verdicts-calls.md) |
 | A stall loses stores before Linux 6.16 | Fixed | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
 | A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
@@ -48,9 +48,9 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
 | A truncation overtakes a stalled write | Fixed. Open for a locked page and a cached write | [size](verdicts-size.md) |
 | A read overlaps a write or truncation | Fixed for old bytes. No bug for mixed reads. Open for the size in `sendfile` | [calls](verdicts-calls.md) |
-| Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. No fix for a directory's lock, by an argument without a second reading. Open for leases | [names](verdicts-names.md) |
+| Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. No fix for a directory's lock. Open for leases | [names](verdicts-names.md) |
 | Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host or a locked parent. Otherwise open | [names](verdicts-names.md) |
-| `/proc` shows a file as deleted | No fix for a new file. Fixed after a failed `rename`, but open for a destination that only `O_PATH` holds | [names](verdicts-names.md) |
+| `/proc` shows a file as deleted | No fix for a new file. Fixed after a failed `rename`, but open for a destination that only `O_PATH` holds, a second lost race and a caller in another PID namespace | [names](verdicts-names.md) |
 | The position or size after an append or stall | Fixed for a privileged mount without a path, and for an `lseek` that waits for a page. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
 | Old times of a wide directory | Fixed | [names](verdicts-names.md) |
 | An append lands inside a long one | Fixed. Open for some vectored calls | [calls](verdicts-calls.md) |
@@ -79,6 +79,10 @@ A model that had written none of these verdicts tried to refute them, by reading
 | No repair for a move that 0.3.0 has handed off | Omitted only an inode, a chunk or a narrow entry | Refuted for those: the remaining name, block map or entry count excludes a removal, and the source has the record until its purge. Stands if all of a file's records are omitted |
 | No fix for a revocation that 0.3.0 has stored | Follow the majority of servers | Stands: the revoked credential can run any number of them |
 | A squashed root's `access` is no bug | Read access(2) | Stands: it names servers that map ids, and FUSE |
+| No fix for a reused or unreadable `io_uring` entry | In Linux 6.12: `FOPEN_STREAM`, a reissue after `EAGAIN`, and the ring's `fdinfo` | Stands. `io_kiocb_update_pos` turns -1 into 0 for a stream too, and overwrites the offset before a reissue. `fdinfo` starts at the queue's head. The source of 7.3 was not read |
+| No fix for a directory's lock | The mount holds the local lock, and releases it for a waiter in `/proc/locks` once it has the volume's | Stands. That suits blocking calls, but `LOCK_NB` would fail on a free lock, and OPENDIR does not show which call follows. `flock` reaches `locks_lock_file_wait` without the mount, so no error is possible |
+| A former owner's sticky removal is no bug | Read `vfs_unlink`. A caller in another PID namespace also removed or renamed a file after a remote `chown` had returned | Stands: `may_delete` precedes the inode's lock, and all 100 later calls gave `EPERM` |
+| Dropped stores to cached holes are no bug | Ran the same stores on a full ext4, and read P1 to P6 | Refuted for ext4, which raises `SIGBUS` at the store and drops nothing. Stands by fsync(2) alone. P1 needs a successful sync, and P3 an acknowledged operation, which a store is not. The known issue stays |
 
 ## Changed tests
 
@@ -93,3 +97,10 @@ A model that had written none of these verdicts tried to refute them, by reading
 | `unmapped-ring-loses-position` | Its marker accepts only the repetition that 0.3.0 had too, and that case is open again |
 | `version_check.cc` | Stricter: a load is checked like a read, and `sendfile` is exempt in fewer cases |
 | `request_count.cc` | As strict: only a move or a configuration change discards a count, never its value |
+| `direct-read-into-mapping-is-lost`, `read-ahead-of-other-thread-keeps-lock` | Stricter, and both fail without their fixes. The first is skipped before Linux 6.16, where the loss remains; the known issue now says so |
+| `stalled-lseek-uses-unknown-size` | It fails without its fix, but accepted an error although the mount was no longer cut off. It now requires the size then |
+| `io-uring-reads-quiet-file`, `untraceable-noappend-write-appends`, `frozen-mount-serves-old-pages`, `fenced-mount-serves-lost-stores`, `other-program-exhausts-ballast` | The assertions are unchanged. Each gave its expected failure in 5 of 5 runs, and the four controls passed. The first, third and fourth now need newer kernels |
+| `move-after-rebuild-with-omission` | As strict: without the key checksum, the same rebuild precedes the same assertion. `only-source-with-omission` keeps that checksum |
+| `checker.cc`: `SIGBUS` until a load succeeds | It was weaker: a permanent `SIGBUS` passed. It must now end within 45 s of that word's first one |
+| `request_count.cc`: the chunk sweep | As strict for lookups: only a server's unleased `get_permissions` and `confirm_missing_inode` are newly omitted |
+| `flip-bits` repeats an `Incomplete` scrub | As strict: `Damaged` takes precedence and is not repeated, and the last scrub must be complete |
