@@ -24,7 +24,7 @@ constexpr Duration kFillTimeout = 1s;
 // For the walks that have passed the parent to send their LOOKUPs.
 constexpr Duration kDrainDelay = 200us;
 constexpr Duration kMaxPause = 10ms;
-// After a fill has failed, or a caller has had to wait for a timeout.
+// After a fill has failed, a directory has been renamed, or a caller has had to wait for a timeout.
 constexpr Duration kCooldown = 5s;
 // For a notification that may be waiting for the lock of the caller.
 constexpr Duration kNotificationTimeout = 50ms;
@@ -253,6 +253,8 @@ bool DentryCache::has_other_entry(const NodeLocation& location, NodeId node_id) 
 }
 
 void DentryCache::record_rename(const NodeLocation& source, const NodeLocation& destination) {
+  // Siblings are likely to be renamed too, and the next holder of the parent's lock would wait for a timeout.
+  if (nodes_.find_directory(source)) cooldown_end_times_[source.parent] = loop_.now() + kCooldown;
   for (const EntryPointer& entry : copy_list(entries_by_location_, source)) {
     if (may_be_cached(*entry))
       add_entry({.location = destination, .node_id = entry->node_id, .end_time = entry->end_time});
