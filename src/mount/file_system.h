@@ -146,6 +146,8 @@ class FileSystem {
       co_await permissions_.delay_write(flags.written_node_id);
     const bool is_own = is_own_request(request);
     if (is_own) own_request_clock_.record_request();
+    if (dentries_.is_fill_thread(request.get_thread_id()))
+      request.abandon_after(DentryCache::kFillRequestTimeout);
     const Status status = co_await (this->*operation)(request, std::move(arguments)...);
     if (is_own) own_request_clock_.record_reply();
     finish_request(request, status);

@@ -137,10 +137,15 @@ Task<> DentryCache::run_fill(NodeId node_id) {
     *thread_id = 0;
     return 0;
   };
+  const MonotonicTime start_time = loop_.now();
   co_await kernel_.call_as_application(walk_path);
   const Fill fill = std::move(fills_.extract(node_id).mapped());
   *fill.end_time = loop_.now() + fill.timeout + get_timeout_rounding();
-  if (fill.timeout == 0s) usage_[node_id].next_fill_time = loop_.now() + kCooldown;
+  if (fill.timeout == 0s) {
+    usage_[node_id].next_fill_time = loop_.now() + kCooldown;
+    if (loop_.now() - start_time >= kFillRequestTimeout)
+      cooldown_end_times_[fill.parent] = loop_.now() + kCooldown;
+  }
   changed_.notify_all();
 }
 

@@ -26,6 +26,10 @@ namespace shoal {
 
 class DentryCache {
  public:
+  // A fill walks from the root, so it can need an unavailable set that its caller does not. Its request then
+  // gets EINTR, which keeps the dentry.
+  static constexpr Duration kFillRequestTimeout = 100ms;
+
   DentryCache(EventLoop& loop, Client& client, KernelCaller& kernel, NodeTable& nodes, ReplyTracker& replies,
               DirectoryAttributeCache& attributes)
       : loop_(loop),
@@ -39,6 +43,7 @@ class DentryCache {
   bool count_walk(NodeId node_id, pid_t thread_id);
   // The caller's request waits for it, so that no fill keeps the mount busy after the last system call.
   Task<> fill_entry(NodeId node_id);
+  [[nodiscard]] bool is_fill_thread(pid_t thread_id) const;
   // Returns the entry timeout for a LOOKUP reply, which must follow without a suspension.
   Duration grant_timeout(const NodeLocation& location, NodeId node_id, pid_t thread_id);
   void forget_node(NodeId node_id);
@@ -96,7 +101,6 @@ class DentryCache {
 
   [[nodiscard]] bool may_be_cached(const Entry& entry) const;
   [[nodiscard]] NameLease find_lease(const NodeLocation& location, NodeId node_id) const;
-  [[nodiscard]] bool is_fill_thread(pid_t thread_id) const;
   bool can_cache(NodeId node_id);
   void add_entry(Entry entry);
   void remove_entry(const EntryPointer& entry);
