@@ -58,3 +58,7 @@ The default's gain in CPU time is within this noise. No idle machine was measure
 - With `directory_cache`, only the recall of a lease on permissions invalidated the parent. A lease on all attributes can stand in for that one, and a new owner then got `EPERM`.
 - Not built: several threads for leased lookups.
 - The GETXATTR after each GETATTR stays without the option, because `fuse_perm_getattr` forgets the ACL before it sends the request.
+- A fill walks from the root, so it waited for an unavailable ancestor's set that its caller did not need. The caller stalled for 1 s, and `umount` then gave `EBUSY`.
+  A fill's request now gets `EINTR` after 0.1 s. Answering it from the node table was rejected on paper: an outdated `ENOENT` could detach mounts.
+- A local rename of a cached directory stalled the next holder of the parent's lock for 0.4 s. Four publishers of directories made 292 rounds in 15 s, against 384 without the cache.
+  A directory's rename now starts the parent's cooldown, which gave 402 (one run each, under different loads). The first such rename can still stall.
