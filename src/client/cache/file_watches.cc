@@ -67,6 +67,7 @@ void FileWatches::record_reply(const Interest& interest, const pb::Outcome& outc
         version >= grant.written_version) {
       grant.written_version = version;
       grant.written_size = outcome.attributes().size();
+      grant.write_reply_time = session_.get_loop().now();
     }
     if (interest.write_sequence != 0 && interest.write_sequence == grant.write_sequence &&
         grant.write_lease_id == 0)
@@ -84,7 +85,8 @@ void FileWatches::record_reply(const Interest& interest, const pb::Outcome& outc
                                             .epoch = outcome.watch_epoch(),
                                             .may_have_record = true,
                                             .send_time = send_time,
-                                            .written_size = outcome.attributes().size()},
+                                            .written_size = outcome.attributes().size(),
+                                            .write_reply_time = session_.get_loop().now()},
                                            session_.import_attributes(outcome.attributes())};
   }
 }
@@ -317,8 +319,9 @@ bool FileWatches::may_buffer_writes(InodeId inode_id) const {
          session_.get_loop().now() < watch->second->expiry_time;
 }
 
-std::optional<std::uint64_t> FileWatches::find_leased_size(InodeId inode_id) const {
-  return watches_.at(inode_id)->grant.written_size;
+std::optional<std::uint64_t> FileWatches::find_leased_size(InodeId inode_id, Duration max_age) const {
+  const Grant& grant = watches_.at(inode_id)->grant;
+  return session_.get_loop().now() < grant.write_reply_time + max_age ? grant.written_size : std::nullopt;
 }
 
 // The leader repeats its recall. A drain that waits for an unreachable set must not block the file's other

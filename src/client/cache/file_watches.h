@@ -68,8 +68,9 @@ class FileWatches {
   // While this is true, the file's cache may buffer a write: no other session uses the file before
   // FileCache::drain_writes has returned, or the lease is revoked. The cache must drain before stop_watch.
   [[nodiscard]] bool may_buffer_writes(InodeId inode_id) const;
-  // The file's size after the session's last change, if known. It is current while may_buffer_writes is true.
-  [[nodiscard]] std::optional<std::uint64_t> find_leased_size(InodeId inode_id) const;
+  // The file's size after the session's last change, if its reply arrived within `max_age`. It is current
+  // while may_buffer_writes is true.
+  [[nodiscard]] std::optional<std::uint64_t> find_leased_size(InodeId inode_id, Duration max_age) const;
 
   // For the recall of a page permit or a write lease before a change, and the notification after it.
   void handle_change(const pb::Recall& change);
@@ -99,6 +100,7 @@ class FileWatches {
     bool may_have_record = false;
     MonotonicTime send_time;  // Of the latest grant or renewal.
     std::optional<std::uint64_t> written_size;
+    MonotonicTime write_reply_time;
     std::uint64_t written_version = 0;
   };
 

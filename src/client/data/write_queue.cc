@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMergeDelay = 10ms;
 // The memory that one write takes beside its content.
 constexpr std::size_t kWriteOverheadBytes = 96;
+// Only the reply to a change reports a nearly full set, so the first write after this long is not buffered.
+constexpr Duration kMaxIdleDuration = 2s;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ std::optional<std::uint64_t> WriteQueue::find_end_offset() const {
   if (exclusion_count_ != 0 || !session_.watches.may_buffer_writes(inode_id_) ||
       session_.lock_grants.contains(inode_id_) || session_.write_budget.is_suspended())
     return std::nullopt;
-  return has_writes() ? end_offset_ : session_.watches.find_leased_size(inode_id_);
+  return has_writes() ? end_offset_ : session_.watches.find_leased_size(inode_id_, kMaxIdleDuration);
 }
 
 Task<std::optional<std::uint64_t>> WriteQueue::try_add_write(std::optional<std::uint64_t> offset,
