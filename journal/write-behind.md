@@ -34,3 +34,7 @@ Six servers and one mount on a shared 32-core machine with a load average of 100
 - The reply's `is_nearly_full` was set before the proposal, which replaces the reply. `enospc-outlasts-the-full-volume` found that.
   With the flag, that test and `syncfs-misses-lost-writes-of-exited-process` write through, as do the overwrites of `fsync-outlasts-request-timeout`.
   `lost-buffered-write-fails-later-calls` covers the errors after a loss.
+- A client learned of a nearly full set only from its own changes. A job that printed its result after others had filled the volume exited with 0 and left an empty file,
+  because a shell ignores `close`. The first write after 2 s without a change now writes through. Carrying the flag in watch renewals was not built: they pass through lease proxies.
+- A rename failed only for a loss during its own drain, so `program > new && mv new file` replaced a good file with an incomplete one. It now fails once for an earlier loss too.
+  A permanent error would block log rotation and the job's next attempt.

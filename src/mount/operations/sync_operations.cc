@@ -36,13 +36,16 @@ void FileSystem::report_lost_writes(InodeId inode_id, const Status& status) {
 Task<Status> FileSystem::save_buffered_writes(std::optional<NodeId> node_id) {
   if (!node_id) {
     co_await client_.drain_writes();
-  } else if (files_.find_inode(*node_id)) {
-    const std::shared_ptr<WriteQueue> queue = client_.get_write_queue(*node_id);
+    co_return {};
+  }
+  const InodeId inode_id = nodes_.get_inode_id(*node_id);
+  if (files_.find_inode(*node_id)) {
+    const std::shared_ptr<WriteQueue> queue = client_.get_write_queue(inode_id);
     const std::uint64_t loss_count = queue->get_loss_count();
     co_await queue->drain_writes();
-    co_return queue->check_losses(loss_count);
+    SHOAL_CO_TRY(queue->check_losses(loss_count));
   }
-  co_return {};
+  co_return files_.get_writeback_errors().take_publication_error(inode_id);
 }
 
 Task<Status> FileSystem::save_all_writes() {

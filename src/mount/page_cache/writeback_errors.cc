@@ -28,6 +28,12 @@ Status WritebackErrors::take_error(InodeId inode_id, Cursor& cursor) {
   return status;
 }
 
+Status WritebackErrors::take_publication_error(InodeId inode_id) {
+  const auto error = errors_.find(inode_id);
+  if (error == errors_.end() || error->second.is_reported) return {};
+  return std::exchange(error->second.has_failed_publication, true) ? Status() : error->second.status;
+}
+
 void WritebackErrors::remove_reported_error(InodeId inode_id) {
   if (get_initial_cursor(inode_id).sync_sequence != 0) errors_.erase(inode_id);
 }

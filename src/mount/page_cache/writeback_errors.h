@@ -1,4 +1,4 @@
-// The failed writebacks of stores to shared mappings, until fsync and syncfs have reported them.
+// The losses of buffered writes and of stores to shared mappings, until fsync and syncfs have reported them.
 //
 // The kernel is not told of them. It would give the error to the first call of any process on the file, and a
 // close that takes it sends no FLUSH. The rules are those of Linux's errseq_t: each handle reports a file's
@@ -27,6 +27,9 @@ class WritebackErrors {
   [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
   // For fsync.
   Status take_error(InodeId inode_id, Cursor& cursor);
+  // For rename and link, which would publish an incomplete file. Returns an error once, unless fsync has
+  // reported it. A shell ignores the result of close.
+  Status take_publication_error(InodeId inode_id);
   // Call it when the file's last handle is removed.
   void remove_reported_error(InodeId inode_id);
   // Returns an error that no fsync has reported.
@@ -37,6 +40,7 @@ class WritebackErrors {
     Status status;
     std::uint64_t sequence = 0;
     bool is_reported = false;
+    bool has_failed_publication = false;
   };
 
   [[nodiscard]] Status find_error_after(InodeId inode_id, std::uint64_t sequence) const;
