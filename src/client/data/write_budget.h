@@ -13,9 +13,7 @@ class WriteBudget {
 
   explicit WriteBudget(EventLoop& loop) : loop_(loop) {}
 
-  [[nodiscard]] bool has_capacity(std::size_t byte_count) const {
-    return used_bytes_ == 0 || used_bytes_ + byte_count <= limit_;
-  }
+  [[nodiscard]] bool has_capacity(std::size_t byte_count) const { return used_bytes_ + byte_count <= limit_; }
   // A file fills one batch while it sends another.
   [[nodiscard]] std::size_t get_max_batch_bytes() const { return limit_ / 2; }
   void acquire_bytes(std::size_t byte_count) { used_bytes_ += byte_count; }
