@@ -44,8 +44,7 @@ and a call waits for two polls. Several busy directories of one home share that 
 - The first change after a lease waits for two commits at the home and a recall, and cannot run while the home's set is down.
 - Read leases on such a directory's attributes last 450 ms. Without that limit, a proxy set that is down would delay the first create by a proxy term.
 - An untraceable caller beside other writers, including other threads of its mount, still waits for a poll on each path.
-- If a set is down when a sole writer's lease is recalled, the home cannot read that set's clock. The next `stat` then adds 1 µs to a time beyond the recall.
-  It does so needlessly if the recalling change fails, and the writer's last timestamp was still ahead of the home's clock.
+- If a set is down when a sole writer's lease is recalled, the home cannot read that set's clock. It waits 5 s, which bounds the timestamps that the writer reports. A sole writer thus needs a new lease every 5 s.
 
 ## Wrong guesses
 
@@ -53,3 +52,5 @@ and a call waits for two polls. Several busy directories of one home share that 
 - The first version added 1 µs after every recall that missed a set. A failed `unlink` could then have replaced a time that `utimensat` had set days before.
 - A reader kept its read lease on the attributes from before the share lease, and so kept asking the home. The acquisition now recalls those.
 - With every call through the proxy, the publish beside another writer took 11.9 ms against 8.2, in one run. The home now says when callers may come directly.
+- The second version added 1 µs only to a time beyond the recall. A failed change or a `chmod` still advanced a time that was ahead of the home's clock. Waiting for the missing set would have blocked the names on every other set.
+- An acquisition for another writer replaced a held lease without a recall, so the first writer missed that writer's change (`acquisition-for-second-writer`).

@@ -222,6 +222,56 @@ void run_failed_change_after_sole_writer(Simulation& simulation) {
               "a failed unlink changed the modification time");
 }
 
+// The writer's last timestamp is further ahead of the home's clock than the recall takes to start, and the
+// set that issued it is down.
+void run_recall_without_leading_set(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  test_bed.acquire_writer_lease();
+  // Some seeds also exceed the timestamps that the lease covers.
+  if (simulation.get_seed() % 4 == 3) {
+    for (Node* node : test_bed.get_cluster().list_members(kLeadingSetId))
+      node->machine.get_process().get_loop().set_wall_clock_offset(20s);
+    simulation.run_for(2s);
+  }
+  test_bed.change_and_check(test_bed.writer, kLeadingSetId);
+  for (const Node* node : test_bed.get_cluster().list_members(kLeadingSetId))
+    simulation.get_network().isolate(node->get_address());
+  Client& client = test_bed.other_writer.client;
+  const Location name = test_bed.find_name_on_set(test_bed.directory_id, kLaggingSetId);
+  const bool changes_entry = simulation.get_seed() % 4 >= 2;
+  if (changes_entry) {
+    test_bed.run_call(client.create(name, {}));
+  } else if (simulation.get_seed() % 4 == 0) {
+    expect_code(simulation.run_task(client.unlink(name)), ErrorCode::kNotFound, "unlink");
+  } else {
+    test_bed.run_call(client.set_attributes(test_bed.directory_id, {.permissions = 0700}));
+  }
+  simulation.get_network().heal();
+  if (changes_entry) test_bed.expect_later_time(test_bed.reader);
+  test_bed.expect_same_time(test_bed.reader);
+}
+
+// The polls name only the second writer, whose request to attach has not reached the home. The first writer
+// misses every recall.
+void run_acquisition_for_second_writer(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  test_bed.acquire_writer_lease();
+  simulation.run_for(10s);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kFetchDirectory); });
+  const auto creation = ShareTestBed::start_call(test_bed.other_writer,
+                                                 test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
+  gate.expect_packet();
+  test_bed.expect_same_time(test_bed.writer, kCallsPerLease);
+  simulation.get_network().isolate("writer");
+  for (int index = 0; index < kCallsPerLease; ++index) test_bed.expect_same_time(test_bed.reader);
+  simulation.run_for(50ms);
+  gate.release();
+  test_bed.wait_for_call(creation);
+  simulation.get_network().heal();
+  test_bed.expect_later_time(test_bed.writer);
+}
+
 void run_overlapping_changes_of_sole_writer(Simulation& simulation) {
   ShareTestBed test_bed(simulation);
   test_bed.acquire_writer_lease();
@@ -268,6 +318,8 @@ const DirectedScenarios kScenarios{
     {"attachment-before-share-lease", run_attachment_before_share_lease},
     {"change-after-sole-writer", run_change_after_sole_writer},
     {"failed-change-after-sole-writer", run_failed_change_after_sole_writer},
+    {"recall-without-leading-set", run_recall_without_leading_set},
+    {"acquisition-for-second-writer", run_acquisition_for_second_writer},
     {"overlapping-changes-of-sole-writer", run_overlapping_changes_of_sole_writer},
     {"share-leases-across-crashes", run_share_leases_across_crashes}};
 

@@ -6,6 +6,7 @@
 #include "client/names/lookup.h"
 #include "client/session.h"
 #include "protocol/inode_version.h"
+#include "protocol/share_lease_rules.h"
 
 namespace shoal {
 namespace {
@@ -26,6 +27,7 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
   // timestamp than the last.
   if (has_share_lease(fetched.directory(), session_->router.get_incarnation_id(), session_->id)) {
     attributes.has_exact_times = last_change != 0 && last_change == session_->get_last_change(inode_id) &&
+                                 last_change <= get_max_writer_timestamp(fetched.directory().share_lease()) &&
                                  (!session_->pending_change_counts.contains(inode_id) ||
                                   !is_enforced(SafetyRule::kCountPendingDirectoryChanges));
   }

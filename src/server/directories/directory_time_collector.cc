@@ -60,7 +60,6 @@ Task<> DirectoryTimeCollector::wait_for_poll_budget() {
 }
 
 Task<Status> DirectoryTimeCollector::run_poll(InodeId directory_id, Batch& polled, Batch& arrived) {
-  const Timestamp start_clock = context_.state.get_clock();
   SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
                   co_await poll_shares(context_.router, directory_id, polled.timestamp));
   share_count_ = replies.size();
@@ -70,11 +69,6 @@ Task<Status> DirectoryTimeCollector::run_poll(InodeId directory_id, Batch& polle
   // This follows the poll, because a set may have removed its record after reporting it to the home.
   SHOAL_CO_ASSIGN(pb::Attributes attributes, co_await read_attributes(directory_id));
   const pb::Decision last_change = find_last_change(replies);
-  if (const pb::ShareLease lease = attributes.directory().share_lease();
-      lease.state() == pb::ShareLease::UNORDERED && lease.changed_at() <= start_clock) {
-    SHOAL_CO_TRY(co_await share_leases_.remove_unordered_lease(attributes, last_change.timestamp()));
-    SHOAL_CO_ASSIGN(attributes, co_await read_attributes(directory_id));
-  }
   arrived.timestamp = std::max(last_change.timestamp(), get_inode_version(attributes));
   *arrived.response.mutable_outcome()->mutable_attributes() = std::move(attributes);
   *arrived.response.mutable_outcome()->mutable_decision() = last_change;

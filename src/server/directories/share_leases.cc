@@ -4,18 +4,15 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/inode_version.h"
+#include "protocol/share_lease_rules.h"
 #include "routing/reachability.h"
 #include "routing/share_holders.h"
 #include "server/service/clock_error.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/leases.h"
-#include "state/namespace/logical_clock.h"
 
 namespace shoal {
 namespace {
-
-// Python's st_mtime resolves only 238 ns.
-constexpr Timestamp kTimeStepNs = 1000;
 
 Task<Status> learn_share_clocks(Router& router, InodeId directory_id) {
   co_return to_status(co_await poll_shares(router, directory_id, /*min_clock=*/0));
@@ -69,8 +66,10 @@ Task<Status> ShareLeases::log_lease(InodeId directory_id, pb::ShareLease lease, 
 
 void ShareLeases::start_acquisition(InodeId directory_id, std::uint64_t writer_id) {
   const Result<pb::Inode> inode = get_directory(context_.state, directory_id);
-  if (!inode ||
-      has_share_lease(inode->attributes().directory(), context_.state.get_incarnation().id(), writer_id))
+  if (!inode) return;
+  const pb::DirectoryState& directory = inode->attributes().directory();
+  if (has_share_lease(directory, context_.state.get_incarnation().id(), writer_id) &&
+      (writer_id == 0 || context_.router.get_clock() <= get_max_writer_timestamp(directory.share_lease())))
     return;
   if (acquisitions_.try_emplace(directory_id, Acquisition{.writer_id = writer_id}).second)
     tasks_.spawn(acquire_lease(directory_id));
@@ -91,6 +90,10 @@ Task<Status> ShareLeases::acquire_lease(InodeId directory_id) {
   if (acquisition.is_cancelled || updating_ids_.contains(directory_id) ||
       lease.state() > pb::ShareLease::HELD || !context_.state.owns(get_slot(directory_id)) ||
       context_.state.get_identity().last_acquired_at() != acquired_at)
+    co_return {};
+  // Clients rely on the present lease until its recall, so its replacement must exempt no further session.
+  if (lease.state() == pb::ShareLease::HELD && acquisition.writer_id != 0 &&
+      acquisition.writer_id != lease.writer_id())
     co_return {};
   const std::shared_ptr<void> update = start_update(directory_id);
   const Timestamp last_change = find_last_change(replies).timestamp();
@@ -121,8 +124,7 @@ bool ShareLeases::is_sole_writer(InodeId directory_id, std::uint64_t session_id)
 
 bool ShareLeases::has_other_writer(InodeId inode_id, std::uint64_t session_id) {
   const pb::ShareLease lease = get_lease(inode_id);
-  return context_.state.owns(get_slot(inode_id)) && lease.writer_id() != 0 &&
-         lease.writer_id() != session_id && lease.state() != pb::ShareLease::UNORDERED;
+  return context_.state.owns(get_slot(inode_id)) && lease.writer_id() != 0 && lease.writer_id() != session_id;
 }
 
 Task<Status> ShareLeases::recall_lease(InodeId directory_id) {
@@ -137,6 +139,7 @@ Task<Status> ShareLeases::recall_lease(InodeId directory_id) {
     lease = get_lease(directory_id);
   }
   if (lease.state() != pb::ShareLease::RECALLED) co_return {};
+  const MonotonicTime period_end_time = context_.loop.now() + kSoleWriterPeriod;
   if (is_enforced(SafetyRule::kRecallExactTimes)) co_await end_attribute_leases(directory_id);
   // The next entry raises this set's clock to the sole writer's last change, and attachments carry that
   // clock.
@@ -144,8 +147,12 @@ Task<Status> ShareLeases::recall_lease(InodeId directory_id) {
   if (lease.writer_id() != 0 && is_enforced(SafetyRule::kOrderAfterSoleWriter))
     ordering = co_await run_while_reachable(
         context_.router, kAllSlots, learn_share_clocks(context_.router, directory_id), SetAccess::kRead);
-  const pb::ShareLease::State state = ordering ? pb::ShareLease::NONE : pb::ShareLease::UNORDERED;
-  co_return co_await log_lease(directory_id, lease, state);
+  if (!ordering) {
+    // Without the wait, the clock would move ahead of the wall time.
+    co_await sleep_for(context_.loop, std::max<Duration>(period_end_time - context_.loop.now(), 0s));
+    context_.router.observe_clock(get_max_writer_timestamp(lease));
+  }
+  co_return co_await log_lease(directory_id, lease, pb::ShareLease::NONE);
 }
 
 Task<> ShareLeases::end_attribute_leases(InodeId directory_id) {
@@ -162,17 +169,6 @@ Task<> ShareLeases::end_attribute_leases(InodeId directory_id) {
   TaskScope revocation;
   revocation.spawn(revoke_leases());
   co_await finished.get_future();
-}
-
-Task<Status> ShareLeases::remove_unordered_lease(const pb::Attributes& attributes, Timestamp last_change) {
-  const pb::DirectoryState& directory = attributes.directory();
-  const Timestamp timestamp = std::max(last_change, directory.modified_at());
-  const bool has_given_time =
-      timestamp == directory.modified_at() &&
-      attributes.modification_time() != to_file_time(context_.state.get_counters(), timestamp);
-  const bool may_hide_change = timestamp > directory.share_lease().changed_at() && !has_given_time;
-  return log_lease(attributes.inode_id(), directory.share_lease(), pb::ShareLease::NONE,
-                   may_hide_change ? timestamp + kTimeStepNs : 0);
 }
 
 }  // namespace shoal

@@ -8,7 +8,8 @@
 // Invariants:
 // - From the start of an acquisition to the end of its lease, only the sole writer gets an attachment.
 // - A lease ends only once no read lease has the attributes with it.
-// - A change after the lease advances the times beyond those that the sole writer has reported.
+// - A change after the lease advances the times beyond those that the sole writer has reported. The recall
+//   reads every set's clock, or else waits until get_max_writer_timestamp.
 #pragma once
 
 #include <map>
@@ -38,9 +39,6 @@ class ShareLeases {
   bool has_other_writer(InodeId inode_id, std::uint64_t session_id);
   // Ends the lease, or waits for the update that is in progress.
   Task<Status> recall_lease(InodeId directory_id);
-  // Removes the directory's lease, which is UNORDERED, and advances the times if a change may have followed
-  // it. `last_change` is the result of a poll that started under that lease.
-  Task<Status> remove_unordered_lease(const pb::Attributes& attributes, Timestamp last_change);
 
  private:
   struct Acquisition {
