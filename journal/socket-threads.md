@@ -72,3 +72,8 @@ These are shares of a saturated leader's CPU time under publishes of 4 KiB. Neit
 |---|---|
 | The index's key checksum, with its lookups | Under 0.5%, on a background thread: `prepare_layer_batch` has 0.86%, of which sorting is 0.40% |
 | Payload checksums | A part of the 1.35% of all XXH3 over 240 bytes. `hash_bytes` already passes all such input to the library that dispatches by CPU |
+
+## No trigger by throughput
+
+The threads also started at 384 MiB/s. Three servers on one file system then used up its reserve: `shared-file-system-overfills` stalled in 4 of 4 runs, and in 0 of 4
+without the threads. Two read threads, or a quarter of the limit on proposed bytes, did not help. That trigger is deleted. The cause was not traced, so it probably remains with many connections.

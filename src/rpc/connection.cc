@@ -53,7 +53,7 @@ void Connection::admit_handshake() {
 void Connection::send_frame(Frame frame) {
   if (is_closed()) return;
   const std::size_t size = get_encoded_size(frame);
-  context_.socket_threads.record_frame(size, last_sample_number_);
+  context_.socket_threads.record_frame(last_sample_number_);
   if (is_offloaded()) {
     offload_.unsent_size += size;
     if (offload_.is_detaching) return offload_.pending_frames.push_back(std::move(frame));
@@ -284,7 +284,7 @@ void Connection::read_socket() {
 
 void Connection::handle_frame(Frame frame) {
   if (is_peer_refused_) return;
-  context_.socket_threads.record_frame(get_encoded_size(frame), last_sample_number_);
+  context_.socket_threads.record_frame(last_sample_number_);
   if (is_list_pending_ && (frame.kind != FrameKind::kOneWay || frame.service != Service::kCredentialNotice)) {
     finish_list_wait();
     if (is_closed()) return;

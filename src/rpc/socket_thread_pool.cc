@@ -55,11 +55,8 @@ void SocketThreadPool::sample_load() {
            static_cast<double>(threshold) * (is_active_ ? kHysteresisFactor : 1);
   };
   is_active_ = reaches_threshold(work_time / 1.0s, options_.min_core_usage * elapsed_seconds) &&
-               (reaches_threshold(connection_count_, options_.min_connection_count) ||
-                reaches_threshold(static_cast<double>(transferred_size_) / elapsed_seconds,
-                                  options_.min_bytes_per_second));
+               reaches_threshold(connection_count_, options_.min_connection_count);
   connection_count_ = 0;
-  transferred_size_ = 0;
   ++sample_number_;
   if (is_active_) sample_timer_.start(options_.sample_interval, [this] { sample_load(); });
 }

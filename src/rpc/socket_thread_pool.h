@@ -22,8 +22,7 @@ class SocketThreadPool {
   ~SocketThreadPool();
 
   // Counts a sent or received frame. `last_sample_number` is its connection's state, initially 0.
-  void record_frame(std::size_t size, std::uint64_t& last_sample_number) {
-    transferred_size_ += size;
+  void record_frame(std::uint64_t& last_sample_number) {
     if (std::exchange(last_sample_number, sample_number_) != sample_number_) ++connection_count_;
   }
   // Returns the thread to which a connection should move now, or null.
@@ -48,7 +47,6 @@ class SocketThreadPool {
   bool is_active_ = false;
   bool has_failed_to_start_thread_ = false;  // Since the last sample.
   std::size_t connection_count_ = 0;         // Likewise.
-  std::size_t transferred_size_ = 0;         // Likewise.
   std::uint64_t sample_number_ = 1;
   MonotonicTime sample_time_;
   LoopUsage loop_usage_;

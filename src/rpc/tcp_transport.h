@@ -21,11 +21,10 @@ struct SocketThreadOptions {
   // I/O.
   std::size_t thread_count = 0;
   // The threads take over once the loop uses `min_core_usage` of a core during a `sample_interval`, and its
-  // frames belong to `min_connection_count` connections or reach `min_bytes_per_second`. Small frames on few
+  // frames belong to `min_connection_count` connections. Small frames on few
   // connections share system calls, so threads would mostly add CPU time.
   double min_core_usage = 0.85;
   std::size_t min_connection_count = 256;
-  std::size_t min_bytes_per_second = 384 * kMiB;
   Duration sample_interval = 100ms;
 };
 
