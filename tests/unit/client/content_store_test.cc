@@ -44,8 +44,8 @@ TEST_F(ContentStoreTest, ReturnsExactlyTheRangesThatOverlappingExtentsCover) {
   for (int index = 0; index < 2000; ++index) {
     const auto offset = static_cast<std::ptrdiff_t>(random_() % (kChunkSize - kMaxLength));
     const std::string_view content = std::string_view(chunk_).substr(offset, 1 + random_() % kMaxLength);
-    const auto flags =
-        std::ranges::subrange(is_stored.begin() + offset, is_stored.begin() + offset + std::ssize(content));
+    const auto flags = std::ranges::subrange(is_stored.begin() + offset,
+                                             is_stored.begin() + offset + std::ssize(content));
     const std::optional<Bytes> result = store_.read_content(kVersion, offset, content.size());
     ASSERT_EQ(result.has_value(), std::ranges::count(flags, false) == 0);
     ASSERT_TRUE(!result || result->view() == content);
@@ -56,8 +56,7 @@ TEST_F(ContentStoreTest, ReturnsExactlyTheRangesThatOverlappingExtentsCover) {
 }
 
 TEST_F(ContentStoreTest, ALaterVersionReplacesAnEarlierOneAndFreesItsMemory) {
-  for (ChunkIndex index = 0; index < 10; ++index)
-    store_.add_content(kVersion, get_chunk_start(index), chunk_);
+  for (ChunkIndex index = 0; index < 10; ++index) store_.add_content(kVersion, get_chunk_start(index), chunk_);
   ContentVersion revived = kVersion;
   ++revived.revival_count;
   EXPECT_FALSE(store_.read_content(revived, 0, 3));
