@@ -34,3 +34,8 @@ The alternatives were rejected on paper.
 - **A cold stream became slower.** We expected the copy and the hash to be its cost. But 59% of the mount's samples are the kernel's zeroing of new pages, on the event loop. A thread that touches segments ahead is untried.
 - **Calls of 8 KiB gain nothing.** Each is a kernel request on one thread, about 16 µs. At a load average of 117, 72% of the mount's samples were in the kernel, mostly in task switches and wakeups, and 13% in its own executable.
   Several threads are untried. MooseFS answers from the page cache, which is [not atomic](bug-torn-cached-read.md).
+
+## Reverted
+
+Commits b6930cc7, 9e17ad6a and 7dd77969 have the cache. With it, `read-with-lagging-follower`, `read-with-dead-follower` and the rule test of `late-fenced-write` failed,
+apparently because they expect a second read to reach a server. They need a reader without a cache before it is restored.
