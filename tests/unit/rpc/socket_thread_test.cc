@@ -56,21 +56,20 @@ TEST(SocketThreadPoolTest, OffersThreadsOnlyWhileTheLoopUsesCpuTime) {
   EXPECT_TRUE(wait_until(loop, [&] { return !pool.is_active(); }));
 }
 
-TEST(SocketThreadPoolTest, OffersThreadsOnlyForManyConnectionsOrBytes) {
-  const auto is_thread_offered = [](std::size_t connection_count, std::size_t frame_size) {
+TEST(SocketThreadPoolTest, OffersThreadsOnlyForManyConnections) {
+  const auto is_thread_offered = [](std::size_t connection_count) {
     AsioEventLoop loop;
     IoScheduler scheduler(loop);
     SocketThreadPool pool(loop, {.thread_count = 1, .min_core_usage = 0, .sample_interval = 1ms}, scheduler);
     EXPECT_EQ(pool.select_thread(/*is_client=*/true), nullptr);
     std::vector<std::uint64_t> sample_numbers(connection_count);
     for (std::size_t index = 0; index < 1000; ++index)
-      pool.record_frame(frame_size, sample_numbers[index % connection_count]);
+      pool.record_frame(sample_numbers[index % connection_count]);
     std::this_thread::sleep_for(2ms);
     return pool.select_thread(/*is_client=*/true) != nullptr;
   };
-  EXPECT_FALSE(is_thread_offered(255, 100));
-  EXPECT_TRUE(is_thread_offered(256, 100));
-  EXPECT_TRUE(is_thread_offered(1, kMaxMessageSize));
+  EXPECT_FALSE(is_thread_offered(255));
+  EXPECT_TRUE(is_thread_offered(256));
 }
 
 using SocketThreadTest = TcpTransportTest;
