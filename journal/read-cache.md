@@ -35,7 +35,7 @@ The alternatives were rejected on paper.
 - **Calls of 8 KiB gain nothing.** Each is a kernel request on one thread, about 16 µs. At a load average of 117, 72% of the mount's samples were in the kernel, mostly in task switches and wakeups, and 13% in its own executable.
   Several threads are untried. MooseFS answers from the page cache, which is [not atomic](bug-torn-cached-read.md).
 
-## Reverted
+## Tests that read twice
 
-Commits b6930cc7, 9e17ad6a and 7dd77969 have the cache. With it, `read-with-lagging-follower`, `read-with-dead-follower` and the rule test of `late-fenced-write` failed,
-apparently because they expect a second read to reach a server. They need a reader without a cache before it is restored.
+The cache was reverted once, because three scenarios failed. They expected a second read of an unchanged file to reach a server, and one rule test no longer saw a late write.
+A cache in the checking client weakens every scenario in that way, so the test bed's own client now has none. The workers and all other clients keep theirs.

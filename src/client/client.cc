@@ -18,6 +18,8 @@ Task<Status> Client::connect(Duration timeout) {
 
 void Client::enable_short_leases() { session_->short_leases.enable_leases(); }
 
+ContentCache& Client::get_content_cache() { return session_->content; }
+
 Task<Result<pb::VolumeUsage>> Client::get_usage() { return session_->usage.fetch_usage(); }
 
 Task<> Client::disconnect(Duration timeout) {

@@ -11,6 +11,7 @@
 #include <cerrno>
 
 #include "base/metrics/metrics_endpoint.h"
+#include "base/runtime/memory_limit.h"
 #include "base/settings/client_settings.h"
 #include "base/settings/server_list_reloader.h"
 #include "mount/daemon.h"
@@ -121,11 +122,14 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   }
   client.describe_process(options.mount_point.string());
   client.enable_short_leases();
+  client.get_content_cache().get_store().set_capacity(
+      options.read_cache_size.value_or(read_memory_limit() / 4));
   TaskScope presence;
   presence.spawn(client.announce_presence());
   RequestTimer timer;
   const auto collect_metrics = [&](MetricSnapshot& snapshot) {
     collect_mount_metrics(timer, client.get_router(), snapshot);
+    collect_read_cache_metrics(client.get_content_cache(), snapshot);
   };
   SHOAL_CO_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, options.metrics_address, collect_metrics));
   KernelSession session(loop, kernel, watchdog);

@@ -17,4 +17,24 @@ void collect_mount_metrics(const RequestTimer& timer, const Router& router, Metr
                      router.get_layout().get_version());
 }
 
+void collect_read_cache_metrics(const ContentCache& cache, MetricSnapshot& snapshot) {
+  const ContentStore& store = cache.get_store();
+  const ContentStore::Statistics& statistics = store.get_statistics();
+  snapshot.add_counter("shoal_mount_fetched_bytes_total", "File content that reads fetched from servers",
+                       cache.get_fetched_bytes());
+  snapshot.add_gauge("shoal_mount_read_cache_capacity_bytes", "Limit of the read cache",
+                     store.get_capacity());
+  snapshot.add_gauge("shoal_mount_read_cache_bytes", "Size of the read cache", store.get_size());
+  snapshot.add_counter("shoal_mount_read_cache_hit_bytes_total", "File content read from the read cache",
+                       statistics.hit_bytes);
+  snapshot.add_counter("shoal_mount_read_cache_evicted_bytes_total", "File content evicted at the limit",
+                       statistics.evicted_bytes);
+  snapshot.add_counter("shoal_mount_read_cache_reclaimed_segments_total",
+                       "Segments that a read found reclaimed by the kernel",
+                       statistics.reclaimed_segment_count);
+  snapshot.add_counter("shoal_mount_read_cache_damaged_segments_total",
+                       "Segments discarded after any other checksum mismatch",
+                       statistics.damaged_segment_count);
+}
+
 }  // namespace shoal

@@ -46,6 +46,12 @@ Status set_duration(std::string_view value, MountOptions& options) {
   return {};
 }
 
+template <auto kMember>
+Status set_size(std::string_view value, MountOptions& options) {
+  SHOAL_ASSIGN(options.*kMember, parse_size(value));
+  return {};
+}
+
 constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
     {"config", "FILE", "The cluster's client.toml", set_text<&MountOptions::config_path>},
     {"ro", "", "Refuse changes with EROFS", set_flag<&MountOptions::is_read_only>},
@@ -61,6 +67,8 @@ constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
      set_flag<&MountOptions::buffers_writes>},
     {"write_through", "", "Save every write before it returns",
      set_flag<&MountOptions::buffers_writes, false>},
+    {"read_cache", "SIZE", "Memory for file content; by default a quarter of the host's or the cgroup's",
+     set_size<&MountOptions::read_cache_size>},
     {"noatime", "", "Never advance access times", set_flag<&MountOptions::updates_access_times, false>},
     {"atime", "", "A read advances an access time that is a day old; the default",
      set_flag<&MountOptions::updates_access_times>},

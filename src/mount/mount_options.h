@@ -20,6 +20,7 @@ struct MountOptions {
   std::string metrics_address;     // Empty: no metrics.
   Duration connect_timeout = 10s;
   Duration spin_duration = SpinOptions().max_duration;
+  std::optional<std::uint64_t> read_cache_size;  // By default, a share of the memory limit.
   bool is_foreground = false;
   bool is_read_only = false;
   bool allows_other_users = false;

@@ -126,6 +126,12 @@ class RunnerPlan {
   }
 
   void add_quiet_file_workloads() {
+    add_quiet_runner("quiet-striped", [](auto directory) {
+      return make_overwrite_object(directory, kStripedSize);
+    }).observation_interval = 800ms;
+    add_quiet_runner_pair("quiet-striped", [](auto directory) {
+      return make_region_object(directory, directory + "/file", 2 * kMiB, /*writes_per_sync=*/1);
+    });
     add_quiet_runner_pair("quiet-replace",
                           [](auto directory) { return make_replace_object(directory, 50'000); });
     for (const ContentChange change :

@@ -1,5 +1,6 @@
 #include "simulation/test_bed.h"
 
+#include "client/cache/content_cache.h"
 #include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/linearizability_checker.h"
@@ -31,7 +32,7 @@ TestBed::TestBed(Simulation& simulation, const ClusterOptions& cluster_options,
                  const WorkloadOptions& workload_options)
     : simulation_(simulation),
       cluster_(simulation, cluster_options),
-      connection_(std::make_unique<ClientConnection>(connect_client("client0"))),
+      connection_(connect_own_client("client0")),
       publish_workload_(simulation.get_random(), create_unrecorded_directory()),
       lock_workload_(simulation.get_random(),
                      workload_options.lock_client_count == 0 ? 0 : create_unrecorded_file()),
@@ -46,6 +47,12 @@ ClientConnection TestBed::connect_client(const std::string& name, Duration reque
   return {
       client, machine,
       machine.get_process().emplace<OperationExecutor>(client, --last_client_index_, history_, simulation_)};
+}
+
+std::unique_ptr<ClientConnection> TestBed::connect_own_client(const std::string& name) {
+  auto connection = std::make_unique<ClientConnection>(connect_client(name));
+  connection->client.get_content_cache().get_store().set_capacity(0);
+  return connection;
 }
 
 const Operation& TestBed::start_operation(const ClientConnection& connection, Operation operation) {
@@ -151,8 +158,7 @@ void TestBed::wait_for_recovery() {
   }
   const std::uint64_t incarnation_id = status.volume().incarnation().id();
   if (std::exchange(incarnation_id_, incarnation_id) == incarnation_id) return;
-  connection_ =
-      std::make_unique<ClientConnection>(connect_client(fmt::format("client0-{:x}", incarnation_id)));
+  connection_ = connect_own_client(fmt::format("client0-{:x}", incarnation_id));
   driver_.reconnect_workers();
 }
 

@@ -67,6 +67,8 @@ class TestBed {
   void verify_convergence();
 
  private:
+  // The client has no read cache, so that each of its reads checks the content on the servers.
+  std::unique_ptr<ClientConnection> connect_own_client(const std::string& name);
   void expect_linearizable();
   void read_subtree(InodeId directory_id);
   void remove_subtree(InodeId directory_id);

@@ -3,11 +3,10 @@
 namespace shoal {
 namespace {
 
-// The caches hold at most 64 MiB of small files, 128 MiB of chunks, and 96 MiB of prefetched chunks.
-constexpr std::uint64_t kMaxSmallFileSize = 32 * kKiB;
-constexpr std::size_t kSmallFileCapacity = 1024;
-constexpr std::size_t kChunkCapacity = 64;
-constexpr std::size_t kPrefetchedCapacity = 48;
+constexpr std::uint64_t kDefaultCapacity = 128 * kMiB;
+constexpr std::size_t kLoadCapacity = 48;
+constexpr std::size_t kMissHistoryCapacity = 1024;
+constexpr Duration kChangingPeriod = 3s;
 // For all sequential readers together. The rest of the capacity covers readers that are not counted yet.
 constexpr std::size_t kSharedReadAheadCount = 32;
 constexpr Duration kReaderCountPeriod = 250ms;
@@ -15,37 +14,39 @@ constexpr Duration kReaderCountPeriod = 250ms;
 }  // namespace
 
 ContentCache::ContentCache(EventLoop& loop)
-    : loop_(loop),
-      small_files_(kSmallFileCapacity),
-      large_files_(kChunkCapacity),
-      prefetched_(kPrefetchedCapacity) {}
+    : loop_(loop), store_(kDefaultCapacity), loads_(kLoadCapacity), misses_(kMissHistoryCapacity) {}
 
-ContentCache::Cache& ContentCache::get_cache(const pb::Attributes& attributes) {
-  return attributes.size() <= kMaxSmallFileSize ? small_files_ : large_files_;
+std::shared_ptr<ContentCache::Load> ContentCache::find_load(const ContentVersion& version, ChunkRange range,
+                                                            std::uint64_t end) {
+  const std::shared_ptr<Load>* load = loads_.find({version, end});
+  if (load == nullptr || ((*load)->content && !*(*load)->content)) return nullptr;
+  return (*load)->range.bytes.begin <= range.bytes.begin ? *load : nullptr;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::find(const pb::Attributes& attributes, ChunkRange range) {
-  const Key key = make_key(attributes, range.index);
-  Cache& cache = get_cache(attributes);
-  if (std::shared_ptr<Item>* prefetched = prefetched_.find(key)) {
-    cache[key] = std::move(*prefetched);
-    prefetched_.erase(key);
-  }
-  const std::shared_ptr<Item>* item = cache.find(key);
-  if (item == nullptr || ((*item)->content && !*(*item)->content)) return nullptr;
-  return (*item)->bytes.begin <= range.bytes.begin && range.bytes.end <= (*item)->bytes.end ? *item : nullptr;
+std::shared_ptr<ContentCache::Load> ContentCache::start_load(const ContentVersion& version, ChunkRange range,
+                                                             bool is_stored, Task<Result<Bytes>> request) {
+  auto load = std::make_shared<Load>(loop_);
+  load->range = range;
+  load->is_stored = is_stored;
+  loads_[{version, range.get_file_end()}] = load;
+  tasks_.spawn(run_load(version, load, std::move(request)));
+  return load;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::add(const pb::Attributes& attributes, ChunkRange range,
-                                                      Task<Result<Bytes>> load) {
-  return get_cache(attributes)[make_key(attributes, range.index)] = start_load(range.bytes, std::move(load));
+Task<> ContentCache::run_load(ContentVersion version, std::shared_ptr<Load> load,
+                              Task<Result<Bytes>> request) {
+  const Result<Bytes>& content = load->content.emplace(co_await request);
+  if (content && load->is_stored) store_.add_content(version, load->range.get_file_offset(), content->view());
+  load->finished.notify_all();
 }
 
-void ContentCache::prefetch_chunk(const pb::Attributes& attributes, ChunkIndex index,
-                                  absl::FunctionRef<Task<Result<Bytes>>()> load) {
-  const Key key = make_key(attributes, index);
-  if (prefetched_.find(key) == nullptr && large_files_.find(key) == nullptr)
-    prefetched_[key] = start_load({0, kChunkSize}, load());
+Bytes ContentCache::consume_load(const ContentVersion& version, const Load& load, ChunkRange range) {
+  store_.record_read(version, range.get_file_offset(), range.get_length());
+  // The other readers of a stream that exceeds the store share its loads.
+  const bool is_retained = !load.is_stored && store_.get_capacity() != 0;
+  if (!is_retained && range.bytes.end == load.range.bytes.end)
+    loads_.erase({version, range.get_file_end()});
+  return (*load.content)->slice(range.bytes.begin - load.range.bytes.begin, range.get_length());
 }
 
 std::uint64_t ContentCache::claim_read_ahead(std::uint64_t& last_period) {
@@ -59,16 +60,17 @@ std::uint64_t ContentCache::claim_read_ahead(std::uint64_t& last_period) {
   return kSharedReadAheadCount / std::max(reader_count_, previous_reader_count_) * kChunkSize;
 }
 
-std::shared_ptr<ContentCache::Item> ContentCache::start_load(Interval bytes, Task<Result<Bytes>> load) {
-  auto item = std::make_shared<Item>(loop_);
-  item->bytes = bytes;
-  loads_.spawn(load_item(item, std::move(load)));
-  return item;
+std::uint64_t ContentCache::count_miss(const ContentVersion& version) {
+  MissHistory& history = misses_[version.inode_id];
+  if (history.miss_count != 0 && history.inode_version != version.inode_version)
+    history = {.changing_until = loop_.now() + kChangingPeriod};
+  history.inode_version = version.inode_version;
+  return ++history.miss_count;
 }
 
-Task<> ContentCache::load_item(std::shared_ptr<Item> item, Task<Result<Bytes>> load) {
-  item->content.emplace(co_await load);
-  item->loaded.notify_all();
+bool ContentCache::is_changing(InodeId inode_id) {
+  const MissHistory* history = misses_.find(inode_id);
+  return history != nullptr && loop_.now() < history->changing_until;
 }
 
 }  // namespace shoal

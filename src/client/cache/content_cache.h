@@ -1,66 +1,75 @@
-// File content that a session has read ahead, or reads repeatedly.
+// File content that a session has read, or is reading ahead.
 // Content is keyed by the file's version, and is used only after current attributes have shown that
 // version, so the cache needs no invalidation. Under a read lease those attributes cost no request.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <memory>
 #include <optional>
-#include <tuple>
 
-#include "base/common/bytes.h"
-#include "base/common/generation_cache.h"
 #include "base/runtime/async.h"
+#include "client/cache/content_cache_store.h"
 #include "client/data/chunk_range.h"
-#include "protocol/inode_version.h"
-#include "protocol/placement.h"
 
 namespace shoal {
 
 class ContentCache {
  public:
-  // A part of a chunk. The cache has one for each chunk.
-  struct Item {
-    explicit Item(EventLoop& loop) : loaded(loop) {}
-    Interval bytes;
-    std::optional<Result<Bytes>> content;  // Absent while it is being loaded.
-    Notifier loaded;
+  // A request for a part of a chunk, which concurrent readers share.
+  struct Load {
+    explicit Load(EventLoop& loop) : finished(loop) {}
+    ChunkRange range;
+    bool is_stored = false;                // The store gets a copy of the content.
+    std::optional<Result<Bytes>> content;  // Absent until the request has finished.
+    Notifier finished;
   };
 
   explicit ContentCache(EventLoop& loop);
 
-  // Returns null unless an item contains `range`.
-  std::shared_ptr<Item> find(const pb::Attributes& attributes, ChunkRange range);
-  // Starts `load`, which reads `range`.
-  std::shared_ptr<Item> add(const pb::Attributes& attributes, ChunkRange range, Task<Result<Bytes>> load);
+  ContentStore& get_store() { return store_; }
+  [[nodiscard]] const ContentStore& get_store() const { return store_; }
 
-  // Starts `load`, which reads a whole chunk that will be read soon, unless the cache has it.
-  void prefetch_chunk(const pb::Attributes& attributes, ChunkIndex index,
-                      absl::FunctionRef<Task<Result<Bytes>>()> load);
+  // Returns a load that contains `range` and ends at the file offset `end`, unless it has failed. Else null.
+  std::shared_ptr<Load> find_load(const ContentVersion& version, ChunkRange range, std::uint64_t end);
+  // Starts `request`, which reads `range`.
+  std::shared_ptr<Load> start_load(const ContentVersion& version, ChunkRange range, bool is_stored,
+                                   Task<Result<Bytes>> request);
+  // Returns `range` of a load that has succeeded.
+  Bytes consume_load(const ContentVersion& version, const Load& load, ChunkRange range);
+
   // Returns one sequential reader's share of the bytes that may be prefetched. `last_period` belongs to the
   // reader, and starts at 0.
   std::uint64_t claim_read_ahead(std::uint64_t& last_period);
 
- private:
-  using Key = std::tuple<InodeId, Timestamp, ChunkIndex>;
-  using Cache = GenerationCache<Key, std::shared_ptr<Item>>;
+  // Returns the number of misses of `version`, including this one.
+  std::uint64_t count_miss(const ContentVersion& version);
+  // True if a recent miss had another version than the one before it.
+  bool is_changing(InodeId inode_id);
 
-  static Key make_key(const pb::Attributes& attributes, ChunkIndex index) {
-    return {attributes.inode_id(), get_inode_version(attributes), index};
-  }
-  Cache& get_cache(const pb::Attributes& attributes);
-  std::shared_ptr<Item> start_load(Interval bytes, Task<Result<Bytes>> load);
-  static Task<> load_item(std::shared_ptr<Item> item, Task<Result<Bytes>> load);
+  // For all content that servers send, including that of reads that bypass the cache.
+  void add_fetched_bytes(std::size_t length) { fetched_bytes_ += length; }
+  [[nodiscard]] std::uint64_t get_fetched_bytes() const { return fetched_bytes_; }
+
+ private:
+  using LoadKey = std::pair<ContentVersion, std::uint64_t>;  // With the file offset of the load's end.
+
+  struct MissHistory {
+    Timestamp inode_version = 0;
+    std::uint64_t miss_count = 0;
+    MonotonicTime changing_until;
+  };
+
+  Task<> run_load(ContentVersion version, std::shared_ptr<Load> load, Task<Result<Bytes>> request);
 
   EventLoop& loop_;
-  Cache small_files_;
-  Cache large_files_;
-  Cache prefetched_;  // Not read yet. Separate, so that a fast reader does not evict a slow one's chunks.
+  ContentStore store_;
+  // A finished load stays until it is read to its end, which saves a stream the copy out of the store.
+  GenerationCache<LoadKey, std::shared_ptr<Load>> loads_;
+  GenerationCache<InodeId, MissHistory> misses_;
+  std::uint64_t fetched_bytes_ = 0;
   std::uint64_t period_ = 0;  // Sequential readers are counted anew in each period.
   std::size_t reader_count_ = 0;
   std::size_t previous_reader_count_ = 0;
-  TaskScope loads_;
+  TaskScope tasks_;
 };
 
 }  // namespace shoal

@@ -16,7 +16,10 @@ Task<SetReply> call_read(Session& session, InodeId inode_id, ChunkRange range,
   read.set_offset(range.bytes.begin);
   read.set_length(range.get_length());
   read.set_fence_epoch(fence_epoch);
-  return session.replicas.read_chunk(get_chunk_slot(inode_id, range.index), std::move(request));
+  SetReply reply =
+      co_await session.replicas.read_chunk(get_chunk_slot(inode_id, range.index), std::move(request));
+  for (const Bytes& payload : reply.payloads) session.content.add_fetched_bytes(payload.size());
+  co_return reply;
 }
 
 // Asks the server, since a lease may have expired during the read.

@@ -12,6 +12,12 @@ constexpr std::uint64_t kReadAheadGrowth = 4;
 // A shorter series of reads after a seek is probably one record, and does not justify the rest of a chunk.
 constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
 constexpr std::uint64_t kMinReadAheadLength = 16 * kKiB;
+// Validating a smaller file costs as much as reading it, so it is cached only once it is read repeatedly.
+constexpr std::uint64_t kMaxSmallFileSize = 32 * kKiB;
+// After this many misses, or more in a large file, a random read loads its whole chunk.
+constexpr std::uint64_t kMinDenseMissCount = 32;
+// A request costs about as much as the transfer of this length.
+constexpr std::uint64_t kRequestCostLength = 128 * kKiB;
 
 }  // namespace
 
@@ -23,7 +29,7 @@ FileReader::Strategy FileReader::choose_strategy(std::uint64_t offset, std::uint
   sequential_length_ = (is_sequential ? sequential_length_ : 0) + (end - offset);
   next_offset_ = end;
   if (is_sequential) return Strategy::kSequential;
-  return session_.leases.count_content_read(inode_id_) ? Strategy::kRepeated : Strategy::kDirect;
+  return session_.leases.count_content_read(inode_id_) ? Strategy::kRepeated : Strategy::kRandom;
 }
 
 Task<Result<Bytes>> FileReader::read(std::uint64_t offset, std::uint64_t length, bool is_pinned) {
@@ -57,14 +63,15 @@ Task<Result<pb::Attributes>> FileReader::read_attributes(bool is_retry, bool is_
 Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end,
                                          std::optional<MonotonicTime>& retry_deadline, bool is_pinned) {
   const bool is_retry = retry_deadline.has_value();
-  Strategy strategy = is_retry ? Strategy::kDirect : choose_strategy(offset, end);
+  Strategy strategy = is_retry ? Strategy::kUncached : choose_strategy(offset, end);
   const std::uint64_t requested_end = end;
   std::vector<Bytes> pieces;
   pb::Attributes attributes;
-  if (strategy == Strategy::kDirect && offset < kChunkSize) {
+  if (offset < kChunkSize && skips_first_chunk_lookup(strategy)) {
     SHOAL_CO_ASSIGN(
         pieces.emplace_back(),
         co_await read_first_chunk(session_, inode_id_, get_chunk_range(0, offset, end).bytes, attributes));
+    store_first_chunk(attributes, offset, pieces.back());
     offset = kChunkSize;
   } else {
     const bool is_hot = strategy == Strategy::kSequential && sequential_length_ > 2 * (end - offset);
@@ -79,7 +86,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     sequential_length_ = std::min(sequential_length_, end - std::min(offset, end));
   }
   // An open write changes chunks without changing the change time that validates cached content.
-  if (attributes.stripes().has_open_writes()) strategy = Strategy::kDirect;
+  if (attributes.stripes().has_open_writes()) strategy = Strategy::kUncached;
   end = std::min(end, attributes.size());
   if (offset >= end) co_return concatenate(pieces);
 
@@ -99,7 +106,7 @@ Task<Result<Bytes>> FileReader::try_read(std::uint64_t offset, std::uint64_t end
     offset = end - pieces.back().size();
     end = std::min(requested_end, attributes.size());
     pieces.pop_back();
-    SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, Strategy::kDirect, pieces));
+    SHOAL_CO_TRY(co_await read_pieces(attributes, offset, end, Strategy::kUncached, pieces));
   }
   co_return concatenate(pieces);
 }
@@ -122,32 +129,75 @@ Task<Status> FileReader::read_pieces(const pb::Attributes& attributes, std::uint
 
 Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, ChunkRange range,
                                            Strategy strategy) {
-  if (strategy == Strategy::kDirect) co_return co_await read_chunk_range(session_, attributes, range);
-  std::shared_ptr<ContentCache::Item> item = session_.content.find(attributes, range);
-  const bool is_shared = item != nullptr;
-  if (!is_shared) {
-    const std::optional<ChunkRange> cached_range = choose_cached_range(attributes.size(), range, strategy);
-    if (!cached_range) co_return co_await read_chunk_range(session_, attributes, range);
-    item = session_.content.add(attributes, *cached_range,
-                                read_chunk_range(session_, attributes, *cached_range));
+  if (strategy == Strategy::kUncached) co_return co_await read_chunk_range(session_, attributes, range);
+  ContentCache& cache = session_.content;
+  const ContentVersion version = get_content_version(attributes);
+  const std::uint64_t chunk_end = get_chunk_range(range.index, 0, attributes.size()).get_file_end();
+  std::shared_ptr<ContentCache::Load> load = cache.find_load(version, range, chunk_end);
+  if (!load || !load->content) {
+    if (auto content = cache.get_store().read_content(version, range.get_file_offset(), range.get_length()))
+      co_return *std::move(content);
   }
-  while (!item->content) co_await item->loaded.wait();
+  bool is_shared = true;
+  if (!load) {
+    const ChunkRange load_range = choose_load_range(attributes, range, strategy);
+    load = cache.find_load(version, range, load_range.get_file_end());
+    is_shared = load != nullptr;
+    if (!is_shared) load = start_load(attributes, load_range);
+  }
+  while (!load->content) co_await load->finished.wait();
   // The deadline of an earlier request is not that of this read.
-  if (is_shared && item->content->code() == ErrorCode::kTimeout)
+  if (is_shared && load->content->code() == ErrorCode::kTimeout)
     co_return co_await read_chunk_range(session_, attributes, range);
-  SHOAL_CO_TRY(*item->content);
-  co_return (*item->content)->slice(range.bytes.begin - item->bytes.begin, range.get_length());
+  SHOAL_CO_TRY(*load->content);
+  co_return cache.consume_load(version, *load, range);
 }
 
-std::optional<ChunkRange> FileReader::choose_cached_range(std::uint64_t file_size, ChunkRange range,
-                                                          Strategy strategy) const {
-  if (strategy == Strategy::kRepeated)
-    return file_size <= kChunkSize ? std::optional(get_chunk_range(0, 0, file_size)) : std::nullopt;
-  const std::uint64_t end =
-      is_stream()
-          ? file_size
-          : std::min(file_size, range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength));
-  return get_chunk_range(range.index, range.get_file_offset(), end);
+ContentVersion FileReader::get_content_version(const pb::Attributes& attributes) const {
+  return {inode_id_, session_.layout.get_revival_count(), get_inode_version(attributes),
+          attributes.stripes().last_truncation_epoch()};
+}
+
+bool FileReader::skips_first_chunk_lookup(Strategy strategy) {
+  if (strategy != Strategy::kRandom) return strategy == Strategy::kUncached;
+  return !session_.content.get_store().contains_file(inode_id_) || session_.content.is_changing(inode_id_);
+}
+
+void FileReader::store_first_chunk(const pb::Attributes& attributes, std::uint64_t offset,
+                                   const Bytes& content) {
+  if (attributes.size() <= kMaxSmallFileSize) return;
+  const ContentVersion version = get_content_version(attributes);
+  session_.content.count_miss(version);
+  if (session_.content.is_changing(inode_id_)) return;
+  session_.content.get_store().add_content(version, offset, content.view());
+  session_.content.get_store().record_read(version, offset, content.size());
+}
+
+ChunkRange FileReader::choose_load_range(const pb::Attributes& attributes, ChunkRange range,
+                                         Strategy strategy) {
+  ContentCache& cache = session_.content;
+  const std::uint64_t file_size = attributes.size();
+  if (strategy == Strategy::kSequential && is_stream())
+    return get_chunk_range(range.index, range.get_file_offset(), file_size);
+  // The next change discards the chunks, so a changing file's misses must first have cost as much as all of
+  // them.
+  const std::uint64_t length_per_miss = cache.is_changing(inode_id_) ? kRequestCostLength : 2 * kChunkSize;
+  const bool is_dense = cache.count_miss(get_content_version(attributes)) >
+                            std::max(kMinDenseMissCount, file_size / length_per_miss) &&
+                        file_size <= cache.get_store().get_protected_capacity();
+  if (is_dense || (strategy == Strategy::kRepeated && file_size <= kChunkSize))
+    return get_chunk_range(range.index, 0, file_size);
+  if (strategy != Strategy::kSequential) return range;
+  const std::uint64_t end = range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength);
+  return get_chunk_range(range.index, range.get_file_offset(), std::min(file_size, end));
+}
+
+std::shared_ptr<ContentCache::Load> FileReader::start_load(const pb::Attributes& attributes,
+                                                           ChunkRange range) {
+  // The rest of a longer stream would only evict its start.
+  const bool is_stored = sequential_length_ <= session_.content.get_store().get_protected_capacity();
+  return session_.content.start_load(get_content_version(attributes), range, is_stored,
+                                     read_chunk_range(session_, attributes, range));
 }
 
 bool FileReader::is_stream() const { return sequential_length_ >= std::min(kMinStreamLength, next_offset_); }
@@ -156,10 +206,15 @@ void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end)
   const std::uint64_t max_length = session_.content.claim_read_ahead(read_ahead_period_);
   const std::uint64_t window_end =
       std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, max_length));
-  for (ChunkIndex index = get_chunk_index(end - 1) + 1; get_chunk_start(index) < window_end; ++index) {
-    session_.content.prefetch_chunk(attributes, index, [&] {
-      return read_chunk_range(session_, attributes, get_chunk_range(index, 0, attributes.size()));
-    });
+  const ContentVersion version = get_content_version(attributes);
+  const Interval window{get_chunk_index(end - 1) + 1, get_chunk_index(window_end - 1) + 1};
+  // Most small reads leave the window as it is.
+  if (std::exchange(read_ahead_window_, window) == window) return;
+  for (ChunkIndex index = window.begin; index < window.end; ++index) {
+    const ChunkRange range = get_chunk_range(index, 0, attributes.size());
+    if (!session_.content.get_store().contains_range(version, range.get_file_offset(), range.get_length()) &&
+        !session_.content.find_load(version, range, range.get_file_end()))
+      start_load(attributes, range);
   }
 }
 

@@ -1,5 +1,5 @@
-// The reads of one handle. A first read of a small file is one request. Repeated and sequential reads go
-// through the session's ContentCache, and sequential ones read ahead in a window that grows.
+// The reads of one handle, through the session's ContentCache. A first read of a small file is one request.
+// Sequential reads prefetch in a window that grows, and many random reads of a file prefetch their chunks.
 #pragma once
 
 #include "client/cache/page_lease.h"
@@ -18,7 +18,7 @@ class FileReader {
   Task<Result<Bytes>> read(std::uint64_t offset, std::uint64_t length, bool is_pinned);
 
  private:
-  enum class Strategy : std::uint8_t { kDirect, kRepeated, kSequential };
+  enum class Strategy : std::uint8_t { kUncached, kRandom, kRepeated, kSequential };
 
   Strategy choose_strategy(std::uint64_t offset, std::uint64_t end);
   // The first retry of a read sets `deadline`. Fails with kTimeout once that has passed.
@@ -30,9 +30,13 @@ class FileReader {
                            Strategy strategy, std::vector<Bytes>& pieces);
   Task<Result<pb::Attributes>> read_attributes(bool is_retry, bool is_hot);
   Task<Result<Bytes>> read_piece(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
-  // Returns the range to cache for a read of `range`, if any.
-  [[nodiscard]] std::optional<ChunkRange> choose_cached_range(std::uint64_t file_size, ChunkRange range,
-                                                              Strategy strategy) const;
+  [[nodiscard]] ContentVersion get_content_version(const pb::Attributes& attributes) const;
+  // True if one request should read both the attributes and the first chunk's content.
+  bool skips_first_chunk_lookup(Strategy strategy);
+  void store_first_chunk(const pb::Attributes& attributes, std::uint64_t offset, const Bytes& content);
+  // Returns the range to load for a miss of `range`.
+  ChunkRange choose_load_range(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
+  std::shared_ptr<ContentCache::Load> start_load(const pb::Attributes& attributes, ChunkRange range);
   // True if the sequential reads began at the start of the file, or have continued for long.
   [[nodiscard]] bool is_stream() const;
   void read_ahead(const pb::Attributes& attributes, std::uint64_t end);
@@ -43,6 +47,7 @@ class FileReader {
   std::uint64_t next_offset_ = 0;
   std::uint64_t sequential_length_ = 0;  // Bytes read in order since the last seek or change of the file.
   Timestamp version_ = 0;
+  Interval read_ahead_window_;           // Chunk indexes.
   std::uint64_t read_ahead_period_ = 0;  // For ContentCache::claim_read_ahead.
 };
 
