@@ -176,6 +176,8 @@ class Benchmark {
     report_.intervals.push_back(summarize_interval(measurements, report_.duration, elapsed_time));
     if (options_.keep_histograms) {
       report_.intervals.back().latency_buckets = measurements.sum_operations().latencies.list_buckets();
+      report_.intervals.back().publish_latency_buckets =
+          measurements.operations[static_cast<std::size_t>(OperationKind::kPublish)].latencies.list_buckets();
     }
     report_.duration = elapsed_time;
     fmt::print(stderr, "{}\n", format_progress(report_.intervals.back()));

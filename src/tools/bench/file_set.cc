@@ -63,7 +63,8 @@ FileSet::FileSet(FileSetOptions options)
 
 std::vector<std::string> FileSet::get_directory_names(std::size_t directory_index) const {
   std::vector<std::string> names = {fmt::format("{}-{}", options_.name, directory_index)};
-  for (std::size_t level = kMinDepth + 1; level <= options_.depth; ++level) {
+  const std::size_t depth = options_.depth + directory_index % options_.depth_count;
+  for (std::size_t level = kMinDepth + 1; level <= depth; ++level) {
     names.push_back(fmt::format("level-{}", level));
   }
   return names;

@@ -42,6 +42,7 @@ struct FileSetOptions {
   std::uint64_t initial_file_count = 0;  // Files that are created before the timed phase.
   bool has_directory_entries = false;    // Each "file" is an empty directory.
   std::size_t depth = kMinDepth;         // The number of directories above a file, including the run's.
+  std::size_t depth_count = 1;           // Directory i has the depth `depth + i % depth_count`.
   bool has_mixed_sizes = false;          // Sizes from 128 bytes to 4 MiB replace file_size.
   bool has_inputs = false;               // See project_inputs.h. Requires depth > kMinDepth.
   // Processes with other seeds use the same directories, so names include the seed, and listings are unknown.

@@ -48,18 +48,25 @@ Json encode_operations(const Report& report) {
   return encoded;
 }
 
+Json encode_buckets(const std::vector<LatencyHistogram::Bucket>& buckets) {
+  Json encoded = Json::array();
+  for (const LatencyHistogram::Bucket& bucket : buckets) {
+    encoded.push_back(Json::array({to_milliseconds(bucket.max_latency), bucket.sample_count}));
+  }
+  return encoded;
+}
+
 Json encode_interval(const IntervalSummary& interval) {
   Json encoded = {{"end_seconds", round_to_thousandths(to_seconds(interval.end_time))},
                   {"operations_per_second", interval.operations_per_second},
                   {"p99_ms", to_milliseconds(interval.p99)},
                   {"max_ms", to_milliseconds(interval.max_latency)},
+                  {"longest_stall_ms", to_milliseconds(interval.longest_stall)},
                   {"error_count", interval.error_count},
                   {"wrong_answer_count", interval.wrong_answer_count}};
   if (!interval.latency_buckets) return encoded;
-  Json& buckets = encoded["latency_histogram"] = Json::array();
-  for (const LatencyHistogram::Bucket& bucket : *interval.latency_buckets) {
-    buckets.push_back(Json::array({to_milliseconds(bucket.max_latency), bucket.sample_count}));
-  }
+  encoded["latency_histogram"] = encode_buckets(*interval.latency_buckets);
+  encoded["publish_latency_histogram"] = encode_buckets(interval.publish_latency_buckets);
   return encoded;
 }
 
@@ -103,6 +110,7 @@ IntervalSummary summarize_interval(const Measurements& measurements, Duration st
           .operations_per_second = get_rate(sum.completed_count, end_time - start_time),
           .p99 = sum.latencies.get_quantile(0.99),
           .max_latency = sum.latencies.get_max(),
+          .longest_stall = measurements.longest_stall,
           .error_count = measurements.error_count,
           .wrong_answer_count = measurements.wrong_answer_count};
 }

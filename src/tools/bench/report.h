@@ -16,9 +16,11 @@ struct IntervalSummary {
   double operations_per_second = 0;
   Duration p99{0};
   Duration max_latency{0};
+  Duration longest_stall{0};
   std::uint64_t error_count = 0;
   std::uint64_t wrong_answer_count = 0;
   std::optional<std::vector<LatencyHistogram::Bucket>> latency_buckets;
+  std::vector<LatencyHistogram::Bucket> publish_latency_buckets;
 };
 
 struct Report {

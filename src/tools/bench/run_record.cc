@@ -8,7 +8,7 @@ namespace shoal::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FileSetOptions, name, seed, writer_count, directory_count,
                                                 zipf_exponent, file_size, temporary_name_pattern,
-                                                initial_file_count, has_directory_entries, depth,
+                                                initial_file_count, has_directory_entries, depth, depth_count,
                                                 has_mixed_sizes, has_inputs, is_shared)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileId, writer_index, sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SequenceRange, begin, end)
@@ -39,11 +39,13 @@ Status validate_options(const FileSetOptions& options, std::size_t range_count) 
   if (options.writer_count != range_count || range_count == 0 || range_count > kMaxClientCount ||
       options.directory_count == 0 || options.directory_count > kMaxDirectoryCount ||
       options.zipf_exponent < 0 || options.zipf_exponent > kMaxZipfExponent || options.depth < kMinDepth ||
-      options.depth > kMaxDepth) {
+      options.depth > kMaxDepth || options.depth_count == 0 || options.depth_count > kMaxDepth) {
     return make_error(
         ErrorCode::kInvalidArgument,
-        "value out of range: writer_count={} range_count={} directory_count={} zipf_exponent={} depth={}",
-        options.writer_count, range_count, options.directory_count, options.zipf_exponent, options.depth);
+        "value out of range: writer_count={} range_count={} directory_count={} zipf_exponent={} depth={} "
+        "depth_count={}",
+        options.writer_count, range_count, options.directory_count, options.zipf_exponent, options.depth,
+        options.depth_count);
   }
   return {};
 }

@@ -29,6 +29,7 @@ FileSetOptions make_file_set_options(const WorkloadOptions& options, std::string
           .file_size = options.file_size,
           .temporary_name_pattern = options.temporary_name_pattern,
           .depth = options.depth.value_or(kMinDepth),
+          .depth_count = options.depth_count,
           .has_mixed_sizes = options.has_mixed_sizes,
           .is_shared = !options.shared_directory_name.empty()};
 }

@@ -17,6 +17,7 @@ struct WorkloadOptions {
   std::size_t client_count = 1;
   std::optional<std::size_t> directory_count;
   std::optional<std::size_t> depth;
+  std::size_t depth_count = 1;
   std::optional<std::uint64_t> initial_file_count;
   std::uint64_t file_size = 4 * kKiB;
   std::uint64_t large_file_size = 0;  // 0: the workload's default.

@@ -234,6 +234,10 @@ void add_data_options(CLI::App& command, bench::WorkloadOptions& workload) {
   command.add_option("--depth", workload.depth, "Directories above each file (default: 2; tasks: 6)")
       ->check(make_range_check<std::int64_t>(bench::kMinDepth, bench::kMaxDepth));
   command
+      .add_option("--depth-count", workload.depth_count,
+                  "The directories cycle through this many depths, from --depth upwards")
+      ->check(make_range_check<std::int64_t>(1, bench::kMaxDepth));
+  command
       .add_option("--shared-directory", workload.shared_directory_name,
                   "Share the directories and inputs under this name with other processes")
       ->type_name("NAME")

@@ -78,6 +78,21 @@ TEST_F(BenchmarkTest, DepthAppliesToEveryWorkloadAndToItsRecord) {
   }
 }
 
+TEST_F(BenchmarkTest, DirectoriesCycleThroughDepths) {
+  options.workload.directory_count = 6;
+  options.workload.zipf_exponent = 0;
+  options.workload.depth = 5;
+  options.workload.depth_count = 3;
+  EXPECT_FALSE(run_workload("publish").total.has_failures());
+  std::set<std::ptrdiff_t> depths;
+  for (const std::filesystem::path& path : list_files())
+    depths.insert(std::ranges::count(path.lexically_relative(root_path).string(), '/'));
+  EXPECT_EQ(depths, (std::set<std::ptrdiff_t>{5, 6, 7}));
+  options.cleanup = true;
+  EXPECT_FALSE(verify_record()->total.has_failures());
+  EXPECT_TRUE(std::filesystem::is_empty(root_path));
+}
+
 TEST_F(BenchmarkTest, ConcurrentRunsShareProjectsAndVerifyOnlyTheirOwnFiles) {
   constexpr std::size_t kRunCount = 4;
   constexpr std::size_t kProjectCount = 5;
