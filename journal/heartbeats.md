@@ -33,4 +33,4 @@ The default connection stays, because recalls and failovers need it.
 
 Reads of content at that set fell from 410 to 40 on 12 sets. It still serves the readers that come before the file counts as shared, and each proxy once.
 That is about 100 requests, so twice the median needs about 50 mounts for each set. A new mount also asks the root's home once for its attributes and once for its permissions.
-A proxy's replies do not count against the admission budget. They share one buffer for each file.
+A proxy admits a reply only once it has the content, because a fetch needs the owner's budget. Without a lease on content of over 16 KiB, it sends the client to the owner.

@@ -6,6 +6,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/lease_names.h"
 #include "protocol/lease_terms.h"
+#include "rpc/admission_signal.h"
 #include "server/service/clock_error.h"
 
 namespace shoal {
@@ -20,11 +21,14 @@ constexpr int kMaxPrefetchedReadCount = 96;
 constexpr Duration kClientIdlePeriod = 5s;
 static_assert(kClientIdlePeriod >= add_clock_error(kProxyClientTerm));
 
+std::size_t get_content_size(const SetReply& reply) { return get_payload_size({.payloads = reply.payloads}); }
+
 }  // namespace
 
 LeaseProxy::LeaseProxy(LeaderContext& context, Transport& transport, LeaseLog& log,
                        HolderConnections& connections)
     : context_(context),
+      transport_(transport),
       log_(log),
       connections_(connections),
       holder_(context.loop.generate_random(), kMaxCacheSize),
@@ -40,26 +44,41 @@ Task<Status> LeaseProxy::confirm_leadership() {
   co_return co_await context_.log.confirm_leadership();
 }
 
-Task<Status> LeaseProxy::serve_read(const pb::SetRequest& request, ConnectionId connection_id,
-                                    SetReply& reply) {
+Task<Status> LeaseProxy::serve_read(const pb::SetRequest& request, Peer peer, SetReply& reply) {
   SHOAL_CO_ASSIGN(const LeasedRead read, decode_leased_read(request.proxy_read()));
   // The reply to an earlier fetch may precede a change that the sender has seen, unless a lease covers it.
   const std::uint64_t earlier_fetch_count = is_enforced(SafetyRule::kRefetchForLateReader) ? fetch_count_ : 0;
   SHOAL_CO_TRY(co_await confirm_leadership());
+  std::size_t admitted_size = kBaseWindowSize;
   for (std::shared_ptr<Fetch> fetch;;) {
+    const bool holds_budget = admitted_size > kBaseWindowSize;
     if (context_.state.get_owned_slots().empty()) co_return ErrorCode::kWouldBlock;
-    if (const std::shared_ptr<ReadLease> lease = find_grantable_lease(read)) {
+    if (std::shared_ptr<ReadLease> lease = find_grantable_lease(read)) {
       if (const LeaseRecordId id(kProxyClientsId, request.session_id());
           !log_.is_logged(id) && is_enforced(SafetyRule::kLogReadLeaseHolders)) {
         const Status status = co_await log_.add_record(id);
         if (!status) co_return ErrorCode::kWouldBlock;
         continue;
       }
-      grant_lease(*lease, request, connection_id, reply);
+      if (const std::size_t size = get_content_size(lease->reply); size > admitted_size) {
+        if (holds_budget) co_return ErrorCode::kWouldBlock;
+        // A waiting request must not keep content that the cache evicts.
+        lease.reset();
+        fetch.reset();
+        const bool is_admitted = co_await transport_.admit_reply(peer, size);
+        if (!is_admitted) co_return ErrorCode::kWouldBlock;
+        admitted_size = size;
+        SHOAL_CO_TRY(co_await confirm_leadership());
+        continue;
+      }
+      grant_lease(*lease, request, peer.connection_id, reply);
       break;
     }
+    // A fetch needs the owner's budget, so two proxies that hold theirs could deadlock.
+    if (holds_budget) co_return ErrorCode::kWouldBlock;
     if (fetch && fetch->reply.get_code() == ErrorCode::kTimeout) co_return ErrorCode::kWouldBlock;
     if (fetch && fetch->index > earlier_fetch_count) {
+      if (get_content_size(fetch->reply) > admitted_size) co_return ErrorCode::kWouldBlock;
       reply = fetch->reply;
       break;
     }
@@ -68,7 +87,7 @@ Task<Status> LeaseProxy::serve_read(const pb::SetRequest& request, ConnectionId 
   }
   reply.response.set_is_proxied(true);
   if (request.watches_moves() && read.name.empty() && reply.response.outcome().attributes().has_directory())
-    move_announcer_.add_watch(read.inode_id, request.session_id(), connection_id);
+    move_announcer_.add_watch(read.inode_id, request.session_id(), peer.connection_id);
   co_return {};
 }
 

@@ -23,7 +23,7 @@ class LeaseProxy {
   LeaseProxy(LeaderContext& context, Transport& transport, LeaseLog& log, HolderConnections& connections);
 
   // Answers a valid proxy_read with the owner's reply. After an error, the client asks the owner.
-  Task<Status> serve_read(const pb::SetRequest& request, ConnectionId connection_id, SetReply& reply);
+  Task<Status> serve_read(const pb::SetRequest& request, Peer peer, SetReply& reply);
   // Succeeds once no client of this set can answer under a lease on `key`.
   Task<Status> serve_recall(LeaseKey key);
   void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
@@ -64,6 +64,7 @@ class LeaseProxy {
   void add_move_watches(const LeaseKey& key);
 
   LeaderContext& context_;
+  Transport& transport_;
   LeaseLog& log_;
   HolderConnections& connections_;
   LeaseHolder holder_;

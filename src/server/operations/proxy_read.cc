@@ -10,7 +10,8 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  return leader.proxy.serve_read(call.request, call.connection_id, call.reply);
+  return leader.proxy.serve_read(call.request, {.connection_id = call.connection_id, .call_id = call.call_id},
+                                 call.reply);
 }
 
 }  // namespace

@@ -41,7 +41,8 @@ struct LeaderCall {
   ConnectionId connection_id = 0;
   pb::SetRequest& request;
   std::vector<Bytes> payloads;
-  SetReply& reply;  // Empty at first.
+  SetReply& reply;            // Empty at first.
+  std::uint64_t call_id = 0;  // As in Peer, or 0 for a call within the leader.
 };
 
 // The parts are public for the `serve` functions of the operations. A part gets the others that it needs from

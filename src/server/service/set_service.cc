@@ -251,7 +251,7 @@ class ReplicaSetService final : public SetService {
       scans_.record_small_request();
     }
     SetReply reply;
-    LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply};
+    LeaderCall call{peer.connection_id, *request, std::move(message.payloads), reply, peer.call_id};
     co_await leader_->handle_request(call);
     leader_->clients.finish_request(peer, *request, reply);
     fence.finish_request(*leader_, reply);
