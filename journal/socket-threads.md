@@ -76,4 +76,14 @@ These are shares of a saturated leader's CPU time under publishes of 4 KiB. Neit
 ## No trigger by throughput
 
 The threads also started at 384 MiB/s. Three servers on one file system then used up its reserve: `shared-file-system-overfills` stalled in 4 of 4 runs, and in 0 of 4
-without the threads. Two read threads, or a quarter of the limit on proposed bytes, did not help. That trigger is deleted. The cause was not traced, so it probably remains with many connections.
+without the threads. Two read threads, or a quarter of the limit on proposed bytes, did not help. That trigger is deleted.
+
+`SHOAL_TEST_SOCKET_THREADS` now forces the threads on, and the variant `threads` of that test stalled with it. A trace of each measurement of the disk showed two causes.
+
+| Cause | Trace | Fix |
+|---|---|---|
+| Requests reserved their space at their arrival, and then waited for the limit on proposed bytes. A reservation counts once, but three servers wrote it. The threads only delivered more requests at a time | The leader proposed 25 MiB after its usable space had reached 0. The reserve is 40 MiB | The last stage but one checks the reservation against the current space. 4 of 4 parallel runs passed, with at least 19 MiB free |
+| A member lagged, and nothing charged its backlog | It was 70 MiB behind when the set filled | None. Its backlog acts like another program's files |
+
+Two rules for the backlog were rejected on paper. Charging it to the member's report makes a nearly full set wait for a hung follower on a disk of its own.
+A member that stops its catch-up at half of the reserve might never reach the removal that frees its disk.

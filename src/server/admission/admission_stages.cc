@@ -147,6 +147,17 @@ StageResult limit_proposed_bytes(AdmissionContext& context, Mutation& mutation) 
   return wait_for_finished_proposal(context);
 }
 
+// Other servers on a member's file system may have taken the reserved space while the mutation waited. The
+// request's next attempt then waits for space outside the file's queues.
+StageResult confirm_reservation(AdmissionContext& context, Mutation& mutation) {
+  if (mutation.get_reserved_bytes() < kMinLimitedBytes) return Status();
+  const StorageSpace space = context.leader.log.get_space();
+  const std::int64_t byte_count = context.proposed_bytes + mutation.get_reserved_bytes();
+  if (byte_count <= space.usable_bytes) return Status();
+  const SpaceCost cost = estimate_space_cost(mutation.command, {context.leader.state, mutation.payloads});
+  return exceeds_data_limit(cost.space_class, byte_count, space) ? ErrorCode::kUnavailable : Status();
+}
+
 Task<Status> wait_for_write_fence(AdmissionContext& context, InodeId inode_id) {
   const Status status = co_await context.open_writes.fence_open_writes(inode_id);
   co_return status ? ErrorCode::kBlocked : ErrorCode::kUnavailable;
@@ -176,6 +187,7 @@ constexpr auto kStages = std::to_array<AdmissionStage>({
     attach_directories,
     check_deadline,
     limit_proposed_bytes,
+    confirm_reservation,
     fence_open_writes,
 });
 

@@ -53,6 +53,11 @@ std::int64_t get_excess(std::int64_t byte_count, std::int64_t limit) {
 
 }  // namespace
 
+bool exceeds_data_limit(SpaceClass space_class, std::int64_t byte_count, const StorageSpace& space) {
+  return (space_class == SpaceClass::kNewData || space_class == SpaceClass::kWriteback) &&
+         byte_count > space.usable_bytes + get_reserve_bytes(space) / 16 * get_limits(space_class).data_share;
+}
+
 bool SpaceBudget::has_ample_space(const StorageSpace& space, std::int64_t data_bytes) {
   if (std::min(space.usable_bytes, space.writable_bytes) <
       reserved_bytes_ + data_bytes + get_reserve_bytes(space))

@@ -26,6 +26,9 @@ struct SpaceShortage {
   bool awaits_measurement = false;  // See SpaceBudget::GrowthMeasurement.
 };
 
+// True if `byte_count` of live data exceed the limit of a class that can be refused for its data.
+bool exceeds_data_limit(SpaceClass space_class, std::int64_t byte_count, const StorageSpace& space);
+
 class SpaceBudget {
  public:
   // Holds the data_bytes of a cost. Keep it until its entry is applied or refused.

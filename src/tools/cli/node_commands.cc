@@ -69,6 +69,12 @@ std::size_t get_socket_thread_count() {
   return std::min<std::size_t>(CPU_COUNT(&cpus) / 2, kMaxThreadCount);
 }
 
+// SHOAL_TEST_SOCKET_THREADS starts the threads under any load, which a test cannot otherwise ensure.
+SocketThreadOptions make_socket_thread_options() {
+  if (std::getenv("SHOAL_TEST_SOCKET_THREADS") == nullptr) return {.thread_count = get_socket_thread_count()};
+  return {.thread_count = 3, .min_core_usage = 0, .min_connection_count = 0};
+}
+
 template <typename Server, typename Options>
 Status run_node(const NodeSettings& settings, Options options) {
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
@@ -96,7 +102,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.authority = tls_context.get_authority_name();
   TcpTransport transport(loop, std::move(tls_context),
                          {.admission_budget_bytes = std::min(settings.memory / 2, kMaxAdmissionBudget),
-                          .socket_threads = {.thread_count = get_socket_thread_count()}});
+                          .socket_threads = make_socket_thread_options()});
   RevocationService revocations(transport, *disk, settings.advertise);
   SHOAL_TRY(wait_for_release(ErrorCode::kUnavailable, [&] { return transport.listen(settings.listen); }));
 

@@ -1,13 +1,14 @@
 """After streaming writes have filled three servers that share a file system, removals must work and free space.
 
-With --control, `capacity` divides the file system between the servers.
+With --control, `capacity` divides the file system between the servers. With --threads, they use socket threads.
 """
 import errno
 import os
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-# Properties: seconds=110 needs=loop
+# Properties: seconds=110 needs=loop variant=threads
 from harness import IS_CONTROL, MIB, Client, Cluster, log, run_test, wait_until
 
 # Even a loaded machine writes more than the reserve of this disk in one second.
@@ -17,6 +18,8 @@ THREAD_COUNT, WRITE_SIZE = 16, 8 * MIB
 
 
 def test_full_set():
+    if "--threads" in sys.argv:
+        os.environ["SHOAL_TEST_SOCKET_THREADS"] = "1"
     cluster = Cluster(request_timeout="5m", memory="256MiB", capacity="180MiB" if IS_CONTROL else None)
     cluster.create_disk("shared", DISK_MIB)
     cluster.disks.update(dict.fromkeys(("s1", "s2", "s3"), cluster.disks["shared"]))
