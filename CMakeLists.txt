@@ -42,7 +42,7 @@ include(cmake/modules.cmake)
 add_shoal_module(base/common fmt::fmt spdlog::spdlog PkgConfig::xxhash absl::any_invocable absl::btree
                  absl::flat_hash_map absl::flat_hash_set absl::function_ref absl::strings absl::cleanup absl::node_hash_map absl::inlined_vector)
 add_shoal_module(base/runtime shoal_common Boost::headers Threads::Threads)
-add_shoal_module(rpc shoal_runtime shoal_proto OpenSSL::SSL)
+add_shoal_module(rpc shoal_runtime shoal_proto OpenSSL::SSL ${IPSEC_MB_LIBRARY})
 add_shoal_module(protocol shoal_common shoal_proto)
 add_shoal_module(storage shoal_runtime shoal_proto PkgConfig::rocksdb)
 add_shoal_module(raft shoal_storage shoal_rpc)

@@ -37,9 +37,3 @@ CPU time in µs for each published file of 1 MiB, at 100 a second on one set wit
 
 Handshakes cost the same. The price is one more package on amd64, and 4 MiB more resident memory in each process. A server's anonymous
 memory did not change.
-
-## Reverted
-
-Commit 467d9785 has the provider. With it, `connect-without-memory-breaks-tls` failed once under load: after a first connection without memory, every TLS session
-ended with "unsupported". The likely cause, from reading, is the second library context. OpenSSL then builds the default context's tables at the first handshake,
-after the check for memory. Initialize both contexts under that check before restoring the provider.

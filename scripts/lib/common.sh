@@ -12,9 +12,10 @@ exit_with_error() {
 
 # Prints the packages of the groups "$@" in packages.txt that are not installed.
 list_missing_packages() {
-  local group package
-  while read -r group package; do
+  local group package architecture
+  while read -r group package architecture; do
     [[ " $* " == *" $group "* && -n $package ]] || continue
+    [[ -z $architecture || $architecture == "$(dpkg --print-architecture)" ]] || continue
     [[ $(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null) == installed ]] ||
       echo "$package"
   done <"$REPOSITORY_ROOT/scripts/packages.txt"

@@ -8,6 +8,7 @@
 #include "base/common/escape.h"
 #include "base/common/hash.h"
 #include "base/runtime/whole_file.h"
+#include "rpc/aes_gcm_provider.h"
 #include "rpc/certificate.h"
 
 namespace shoal {
@@ -198,7 +199,8 @@ Result<TlsContext> TlsContext::create(std::string_view credential_pem, std::file
     return make_error(ErrorCode::kInvalidArgument, "the new and the previous authority are both {}",
                       identities.front().authority);
   }
-  std::unique_ptr<SSL_CTX, OpenSslDeleter<SSL_CTX_free>> context(SSL_CTX_new(TLS_method()));
+  std::unique_ptr<SSL_CTX, OpenSslDeleter<SSL_CTX_free>> context(
+      SSL_CTX_new_ex(get_tls_library_context(), kTlsPropertyQuery, TLS_method()));
   if (!context || !configure_context(context.get(), chains)) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "configure TLS");
   }

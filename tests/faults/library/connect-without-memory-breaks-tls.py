@@ -9,7 +9,7 @@ def test_connect():
     cluster = LocalCluster(3)
     program = compile_program("connect_twice.c", "-lshoal")
     failed_limits = []
-    for free_kib in (*range(0, 500, 50), *range(10500, 12000, 500)):
+    for free_kib in (*range(0, 500, 50), *range(10500, 14000, 250)):
         output = run_command(program, cluster.client_config, free_kib + IS_CONTROL * MIB).stdout
         log(f"free_kib={free_kib}: {output}")
         first, second = map(int, output.split()[:2])
