@@ -37,3 +37,11 @@ CPU time in µs for each published file of 1 MiB, at 100 a second on one set wit
 
 Handshakes cost the same. The price is one more package on amd64, and 4 MiB more resident memory in each process. A server's anonymous
 memory did not change.
+
+## A first connection without memory
+
+The provider was reverted once, because `connect-without-memory-breaks-tls` failed. OpenSSL builds each context's algorithm tables at their first use, and a failed allocation leaves them
+incomplete for good. With two contexts, some tables were first used in a handshake, after the check for memory. A sweep of the free address space showed it: at 10,860, 11,140 to 11,400 and
+11,860 to 12,480 KiB, every later session failed with "unsupported" or "EE certificate key too weak". The test's steps of 500 KiB mostly missed those ranges, so they are now 250 KiB.
+
+Both contexts' tables are now built with the provider. None of 556 limits fails, in steps of 20 KiB. Provider and tables cost a command about 4 ms: `shoal status` took 37 ms of CPU time instead of 33.
