@@ -19,7 +19,7 @@ Location get_final_location(const Location& temporary) {
 ShortLeaseCache::Change::Change(ShortLeaseCache& cache, pb::SetRequest& request) : cache_(cache) {
   if (!cache_.is_enabled_) return;
   keys_ = list_changed_keys(request);
-  returns_new_attributes_ = request.has_write_inode() || request.has_set_attributes();
+  returns_new_attributes_ = request.has_write_inode() || request.has_append() || request.has_set_attributes();
   for (const ShortLeaseKey key : keys_) {
     if (!returns_new_attributes_) cache_.drop_lease(key);
     ++cache_.record_event(key).pending_change_count;
