@@ -22,7 +22,7 @@ class KeySummingReader final : public IndexReader {
     scanned_.end_key = stored_.end_key;
     return snapshot_->scan(begin, end, [&](std::string_view key, std::string_view value) {
       const bool should_continue = visitor(key, value);
-      if (should_continue) scanned_.add_key(key);
+      if (should_continue) scanned_.add_key(key, get_stored_checksum(value));
       return should_continue;
     });
   }
@@ -68,7 +68,7 @@ class GenerationCheckpoint final : public Checkpoint {
     } else if (index->get_scanned_sum() != index->get_stored_sum()) {
       // The member keeps running: if a bug had made the stored sum wrong, every source would stop in turn.
       co_return make_error(ErrorCode::kCorruption,
-                           "the source's scan differs from its written keys: checksum={:x} expected={:x}",
+                           "the source's scan differs from its written records: checksum={:x} expected={:x}",
                            index->get_scanned_sum(), index->get_stored_sum());
     }
     Bytes content = co_await context_.run_on_disk(

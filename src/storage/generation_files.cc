@@ -79,7 +79,6 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
                         escape_name(record.key));
     }
     last_key_ = record.key;
-    key_checksum_.add_key(record.key);
     if (record.is_damaged) ++damaged_blob_count_;
     if (is_blob_key(record.key)) {
       const auto size = static_cast<std::uint32_t>(record.content.size());
@@ -92,7 +91,10 @@ Status GenerationBuilder::add_batch(const Bytes& content) {
     }
   }
   SHOAL_TRY(add_blobs(blob_keys, blobs, writes));
-  for (auto& [key, value] : writes) append_record_checksum(HashedKey(key), value);
+  for (auto& [key, value] : writes) {
+    append_record_checksum(HashedKey(key), value);
+    key_checksum_.add_key(key, get_stored_checksum(value));
+  }
   return write_to_index(writes);
 }
 

@@ -138,14 +138,14 @@ void BufferedIndex::put(std::string_view key, std::string_view value) {
   empty_ranges_.exclude_key(key);
   const HashedKey hashed_key(key);
   append_record_checksum(hashed_key, new_record_.assign(value));
-  active_layer_->put(hashed_key, new_record_,
-                     read_cache_.remove_read(hashed_key).value_or(LowerState::kUnknown));
+  active_layer_->put(hashed_key, new_record_, read_cache_.remove_read(hashed_key).value_or(LowerRecord()));
 }
 
 void BufferedIndex::remove(std::string_view key) {
   const HashedKey hashed_key(key);
-  const LowerState lower_state = read_cache_.remove_read(hashed_key).value_or(LowerState::kProbablyPresent);
-  if (lower_state != LowerState::kAbsent) active_layer_->remove(hashed_key, lower_state);
+  const LowerRecord lower =
+      read_cache_.remove_read(hashed_key).value_or(LowerRecord{LowerState::kProbablyPresent});
+  if (lower.state != LowerState::kAbsent) active_layer_->remove(hashed_key, lower);
 }
 
 bool BufferedIndex::should_freeze() const {

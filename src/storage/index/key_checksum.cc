@@ -5,12 +5,12 @@
 
 namespace shoal::storage {
 
-void KeyChecksum::add_key(std::string_view key) {
-  if (covers_key(key)) sum += hash_bytes(key);
+void KeyChecksum::add_key(std::string_view key, RecordChecksum record_checksum) {
+  if (covers_key(key)) sum += hash_bytes(key, record_checksum);
 }
 
-void KeyChecksum::remove_key(std::string_view key) {
-  if (covers_key(key)) sum -= hash_bytes(key);
+void KeyChecksum::remove_key(std::string_view key, RecordChecksum record_checksum) {
+  if (covers_key(key)) sum -= hash_bytes(key, record_checksum);
 }
 
 std::string encode_key_checksum(const KeyChecksum& checksum) {

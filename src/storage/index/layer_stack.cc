@@ -101,16 +101,18 @@ Result<LayerBatch> prepare_layer_batch(const WriteLayer& layer, IndexReader& ind
   batch.writes.reserve(keys.size() + 1);
   for (const OrderedKey& key : keys) {
     const BufferedWrite& write = *key.write;
-    bool is_stored = write.lower_state != LowerState::kAbsent;
-    const bool is_uncertain = is_stored && write.lower_state != LowerState::kPresent;
+    bool is_stored = write.lower.state != LowerState::kAbsent;
+    RecordChecksum stored_checksum = write.lower.checksum;
+    const bool is_uncertain = is_stored && write.lower.state != LowerState::kPresent;
     // A filter probe is cheaper than a tombstone, which later scans would have to skip.
-    const bool may_avoid_tombstone = !write.value && write.lower_state == LowerState::kUnknown;
+    const bool may_avoid_tombstone = !write.value && write.lower.state == LowerState::kUnknown;
     if (may_avoid_tombstone || (is_uncertain && checksum.covers_key(write.key))) {
       SHOAL_ASSIGN(const std::optional<std::string> stored_value, index.get(write.key));
       is_stored = stored_value.has_value();
+      if (is_stored) stored_checksum = get_stored_checksum(*stored_value);
     }
-    if (write.value && !is_stored) checksum.add_key(write.key);
-    if (!write.value && is_stored) checksum.remove_key(write.key);
+    if (is_stored) checksum.remove_key(write.key, stored_checksum);
+    if (write.value) checksum.add_key(write.key, get_stored_checksum(*write.value));
     if (write.value || is_stored) batch.writes.push_back({write.key, write.value});
   }
   batch.key_checksum = std::make_unique<std::string>(encode_key_checksum(checksum));

@@ -23,11 +23,13 @@ void ReadCache::add_read(HashedKey key, std::optional<std::string_view> value) {
   read.is_present = value.has_value();
 }
 
-std::optional<LowerState> ReadCache::remove_read(HashedKey key) {
+std::optional<LowerRecord> ReadCache::remove_read(HashedKey key) {
   const Read* const read = find_read(key);
   if (read == nullptr) return std::nullopt;
   tags_[key.hash % kSlotCount] = 0;
-  return read->is_present ? LowerState::kPresent : LowerState::kAbsent;
+  const std::optional<std::string_view> record = read->get_value();
+  return record ? LowerRecord{LowerState::kPresent, get_stored_checksum(*record)}
+                : LowerRecord{LowerState::kAbsent};
 }
 
 }  // namespace shoal::storage

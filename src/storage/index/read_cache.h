@@ -31,7 +31,7 @@ class ReadCache {
   // May evict another key. Ignores a read of more than kMaxReadBytes.
   void add_read(HashedKey key, std::optional<std::string_view> value);
   // Returns what the cache knew about `key`.
-  std::optional<LowerState> remove_read(HashedKey key);
+  std::optional<LowerRecord> remove_read(HashedKey key);
 
  private:
   static constexpr std::size_t kSlotCount = 2048;

@@ -6,12 +6,10 @@
 namespace shoal::storage {
 namespace {
 
-using Checksum = std::uint32_t;
-
 bool has_checksum(std::string_view key) { return !key.starts_with(kFirstLocalKey.front()); }
 
-Checksum compute_checksum(HashedKey key, std::string_view value) {
-  return static_cast<Checksum>(hash_bytes(value) + key.hash);
+RecordChecksum compute_checksum(HashedKey key, std::string_view value) {
+  return static_cast<RecordChecksum>(hash_bytes(value) + key.hash);
 }
 
 class VerifyingReader final : public IndexReader {
@@ -41,11 +39,16 @@ void append_record_checksum(HashedKey key, std::string& value) {
   if (has_checksum(key.bytes)) append_big_endian(value, compute_checksum(key, value));
 }
 
+RecordChecksum get_stored_checksum(std::string_view record) {
+  if (record.size() < sizeof(RecordChecksum)) return 0;
+  return read_big_endian<RecordChecksum>(record, record.size() - sizeof(RecordChecksum));
+}
+
 Result<std::string_view> verify_record(HashedKey key, std::string_view record) {
   if (!has_checksum(key.bytes)) return record;
-  if (record.size() >= sizeof(Checksum)) {
-    const std::string_view value = record.substr(0, record.size() - sizeof(Checksum));
-    if (read_big_endian<Checksum>(record, value.size()) == compute_checksum(key, value)) return value;
+  if (record.size() >= sizeof(RecordChecksum)) {
+    const std::string_view value = record.substr(0, record.size() - sizeof(RecordChecksum));
+    if (get_stored_checksum(record) == compute_checksum(key, value)) return value;
   }
   return make_error(ErrorCode::kCorruption, "record checksum mismatch: key={}", escape_name(key.bytes));
 }

@@ -8,6 +8,8 @@
 
 namespace shoal::storage {
 
+using RecordChecksum = std::uint32_t;
+
 // A local key. It is present if every replicated record of the index has a checksum.
 constexpr std::string_view kChecksummedIndexKey =
     "\xFF"
@@ -15,6 +17,8 @@ constexpr std::string_view kChecksummedIndexKey =
 
 // Leaves the value of a local key unchanged.
 void append_record_checksum(HashedKey key, std::string& value);
+// Returns the last bytes of `record` without verifying them, or 0 if it is too short.
+RecordChecksum get_stored_checksum(std::string_view record);
 // Returns the value in `record`, or fails with kCorruption.
 Result<std::string_view> verify_record(HashedKey key, std::string_view record);
 

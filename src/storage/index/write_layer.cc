@@ -11,7 +11,7 @@ constexpr std::uint64_t kWriteOverheadBytes = sizeof(BufferedWrite) + 72;
 
 // Removing a key that exists nowhere below needs no record.
 bool has_effect(const BufferedWrite& write) {
-  return write.value || write.lower_state != LowerState::kAbsent;
+  return write.value || write.lower.state != LowerState::kAbsent;
 }
 
 std::size_t get_partition_index(std::string_view key) {
@@ -36,12 +36,12 @@ char* WriteLayer::allocate(Partition& partition, std::size_t size) {
   return static_cast<char*>(partition.arena.allocate(std::max<std::size_t>(size, 1), 1));
 }
 
-BufferedWrite& WriteLayer::find_or_add_write(Partition& partition, HashedKey key, LowerState lower_state) {
+BufferedWrite& WriteLayer::find_or_add_write(Partition& partition, HashedKey key, LowerRecord lower) {
   const auto add_write = [&](const auto& construct) {
     auto* const write = std::pmr::polymorphic_allocator<>(&partition.arena).new_object<BufferedWrite>();
     char* const key_memory = allocate(partition, key.bytes.size());
     write->key = {key_memory, key.bytes.copy(key_memory, key.bytes.size())};
-    write->lower_state = lower_state;
+    write->lower = lower;
     byte_count_ += kWriteOverheadBytes;
     partition.unordered_writes.push_back(write);
     construct(TableSlot{key.hash, write});
@@ -49,9 +49,9 @@ BufferedWrite& WriteLayer::find_or_add_write(Partition& partition, HashedKey key
   return *partition.writes.lazy_emplace(key, add_write)->write;
 }
 
-void WriteLayer::put(HashedKey key, std::string_view value, LowerState lower_state) {
+void WriteLayer::put(HashedKey key, std::string_view value, LowerRecord lower) {
   Partition& partition = find_or_add_partition(key.bytes);
-  BufferedWrite& write = find_or_add_write(partition, key, lower_state);
+  BufferedWrite& write = find_or_add_write(partition, key, lower);
   if (value.size() > write.value_capacity) {
     write.value_memory = allocate(partition, value.size());
     write.value_capacity = static_cast<std::uint32_t>(value.size());
@@ -59,9 +59,9 @@ void WriteLayer::put(HashedKey key, std::string_view value, LowerState lower_sta
   write.value.emplace(write.value_memory, value.copy(write.value_memory, value.size()));
 }
 
-void WriteLayer::remove(HashedKey key, LowerState lower_state) {
+void WriteLayer::remove(HashedKey key, LowerRecord lower) {
   Partition& partition = find_or_add_partition(key.bytes);
-  BufferedWrite& write = find_or_add_write(partition, key, lower_state);
+  BufferedWrite& write = find_or_add_write(partition, key, lower);
   write.value.reset();
   if (has_effect(write)) return;
   partition.writes.erase(key);

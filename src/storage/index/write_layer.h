@@ -18,19 +18,24 @@
 #include <vector>
 
 #include "base/common/check.h"
-#include "storage/index/hashed_key.h"
+#include "storage/index/record_checksum.h"
 
 namespace shoal::storage {
 
 // What is known about a key in the layers and the index below a write.
 enum class LowerState : std::uint8_t { kAbsent, kUnknown, kProbablyPresent, kPresent };
 
+struct LowerRecord {
+  LowerState state = LowerState::kUnknown;
+  RecordChecksum checksum = 0;  // With kPresent.
+};
+
 struct BufferedWrite {
   std::string_view key;
   std::optional<std::string_view> value;  // Absent if the key is removed.
   char* value_memory = nullptr;
   std::uint32_t value_capacity = 0;
-  LowerState lower_state = LowerState::kUnknown;
+  LowerRecord lower;
   bool is_ordered = false;
 };
 
@@ -54,9 +59,9 @@ class WriteLayer {
   using Range = std::pair<OrderedKeys::const_iterator, OrderedKeys::const_iterator>;
   using RangeList = absl::InlinedVector<Range, 4>;
 
-  // `lower_state` matters only for the first write of a key.
-  void put(HashedKey key, std::string_view value, LowerState lower_state);
-  void remove(HashedKey key, LowerState lower_state);
+  // `lower` matters only for the first write of a key.
+  void put(HashedKey key, std::string_view value, LowerRecord lower);
+  void remove(HashedKey key, LowerRecord lower);
 
   // Null if the layer does not affect `key`.
   [[nodiscard]] const BufferedWrite* find_write(HashedKey key) const;
@@ -103,7 +108,7 @@ class WriteLayer {
 
   Partition& find_or_add_partition(std::string_view key);
   char* allocate(Partition& partition, std::size_t size);
-  BufferedWrite& find_or_add_write(Partition& partition, HashedKey key, LowerState lower_state);
+  BufferedWrite& find_or_add_write(Partition& partition, HashedKey key, LowerRecord lower);
 
   std::array<std::unique_ptr<Partition>, 256> partitions_;
   std::uint64_t byte_count_ = 0;

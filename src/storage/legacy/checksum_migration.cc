@@ -144,7 +144,7 @@ Result<bool> MigratingIndex::migrate_batch(std::uint64_t max_bytes) {
   SHOAL_ASSIGN(KeyChecksum key_checksum, load_key_checksum(*snapshot));
   if (key_checksum.end_key == cursor) {
     key_checksum.end_key = next_cursor;
-    for (const auto& [key, record] : records) key_checksum.add_key(key);
+    for (const auto& [key, record] : records) key_checksum.add_key(key, get_stored_checksum(record));
   }
   const std::string encoded_checksum = encode_key_checksum(key_checksum);
   batch.push_back({kKeyChecksumKey, encoded_checksum});

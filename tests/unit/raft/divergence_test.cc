@@ -71,7 +71,7 @@ TEST_F(DivergenceTest, CopyOfADivergedFollowerGetsNoVote) {
     // A source whose keys differ from its key checksum would refuse the copy.
     Result<storage::KeyChecksum> checksum = storage::load_key_checksum(*index);
     ASSERT_TRUE(checksum);
-    checksum->add_key("stray");
+    checksum->add_key("stray", storage::get_stored_checksum(index->get("stray")->value()));
     ASSERT_TRUE(write_index_value(*index, storage::kKeyChecksumKey, storage::encode_key_checksum(*checksum)));
   }
   leader->replica->set_desired_members(

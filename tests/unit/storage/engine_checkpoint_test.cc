@@ -60,6 +60,26 @@ TEST_F(EngineCheckpointTest, TransferFailsIfTheScanOmitsAKey) {
   }
 }
 
+TEST_F(EngineCheckpointTest, TransferFailsIfTheScanReturnsAnOutdatedValue) {
+  const auto get_index = [this] { return get_image().get_indexes().begin()->second; };
+  engine_.commit({{"key", "old"}});
+  restart_cleanly();
+  const std::string outdated_record = get_index()->get("key")->value();
+  // The read puts the old record's checksum into the read cache.
+  ASSERT_EQ(*engine_->get("key"), "old");
+  engine_.commit({{"key", "new"}});
+  restart_cleanly();
+  EngineFixture target(simulation_, "target");
+  const auto transfer_state = [&] {
+    const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
+    const auto installer = simulation_.run_task(target->create_installer());
+    return simulation_.run_task(transfer_checkpoint(*checkpoint, **installer));
+  };
+  EXPECT_TRUE(transfer_state());
+  ASSERT_TRUE(get_index()->write(std::array{IndexWrite{"key", outdated_record}}));
+  EXPECT_EQ(transfer_state().code(), ErrorCode::kCorruption);
+}
+
 TEST_F(EngineCheckpointTest, PowerLossDuringCommitLeavesTheOldOrTheNewState) {
   const std::unique_ptr<Checkpoint> checkpoint = engine_->create_checkpoint();
   const KeyValues old_state{{"Bold", "content"}};

@@ -28,17 +28,17 @@ void write_random_key(simulator::Random& random, WriteLayer& layer, Model& model
       model.contains(key) || random.generate_bool() ? LowerState::kUnknown : LowerState::kAbsent;
   if (random.generate_bool()) {
     model[key] = std::string(random.generate_below(20), static_cast<char>(random.generate()));
-    layer.put(HashedKey(key), model[key], lower_state);
+    layer.put(HashedKey(key), model[key], {lower_state});
   } else {
     model.erase(key);
-    layer.remove(HashedKey(key), lower_state);
+    layer.remove(HashedKey(key), {lower_state});
   }
 }
 
 KeyChecksum scan_key_checksum(IndexReader& index) {
   KeyChecksum checksum{.end_key = std::string(kFirstLocalKey)};
-  EXPECT_TRUE(index.scan("", kFirstLocalKey, [&](std::string_view key, std::string_view /*value*/) {
-    checksum.add_key(key);
+  EXPECT_TRUE(index.scan("", kFirstLocalKey, [&](std::string_view key, std::string_view value) {
+    checksum.add_key(key, get_stored_checksum(value));
     return true;
   }));
   return checksum;

@@ -13,9 +13,9 @@ TEST(ReadCacheTest, DistinguishesAbsentEmptyAndUnknownKeys) {
   cache.add_read(HashedKey("empty"), "");
   EXPECT_EQ(cache.find_read(HashedKey("absent"))->get_value(), std::nullopt);
   EXPECT_EQ(cache.find_read(HashedKey("empty"))->get_value(), "");
-  EXPECT_EQ(cache.remove_read(HashedKey("absent")), LowerState::kAbsent);
-  EXPECT_EQ(cache.remove_read(HashedKey("empty")), LowerState::kPresent);
-  EXPECT_EQ(cache.remove_read(HashedKey("empty")), std::nullopt);
+  EXPECT_EQ(cache.remove_read(HashedKey("absent"))->state, LowerState::kAbsent);
+  EXPECT_EQ(cache.remove_read(HashedKey("empty"))->state, LowerState::kPresent);
+  EXPECT_FALSE(cache.remove_read(HashedKey("empty")));
 }
 
 TEST(ReadCacheTest, ComparesKeysWithEqualHashes) {
@@ -25,7 +25,7 @@ TEST(ReadCacheTest, ComparesKeysWithEqualHashes) {
   colliding_key.hash = cached_key.hash;
   cache.add_read(cached_key, "value");
   EXPECT_EQ(cache.find_read(colliding_key), nullptr);
-  EXPECT_EQ(cache.remove_read(colliding_key), std::nullopt);
+  EXPECT_FALSE(cache.remove_read(colliding_key));
   EXPECT_EQ(cache.find_read(cached_key)->get_value(), "value");
 }
 
