@@ -181,6 +181,7 @@ Task<SetReply> Router::call(pb::SetRequest request, std::vector<Bytes> payloads)
 
     SetReply reply;
     reply.send_time = loop_.now();
+    reply.set_id = request.set_id();
     if (request.has_retry_id() || request.has_write_chunk() || request.has_check_hole_space())
       set_call_age(request, reply.send_time - call_start_time);
     description_sender_.prepare_attempt(request, reply.send_time);

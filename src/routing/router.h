@@ -27,10 +27,19 @@ struct SetReply {
   pb::SetResponse response;
   std::vector<Bytes> payloads;
   MonotonicTime send_time;  // Of the attempt that this answers.
+  SetId set_id = kNoSet;    // Likewise.
 
   [[nodiscard]] ErrorCode get_code() const { return get_error_code(response.outcome()); }
   [[nodiscard]] Status get_status() const { return to_status(response.outcome()); }
 };
+
+// Returns the id and the clock of the set that has sent `reply`.
+inline pb::SetClock get_set_clock(const SetReply& reply) {
+  pb::SetClock set_clock;
+  set_clock.set_set_id(reply.set_id);
+  set_clock.set_clock(reply.response.clock());
+  return set_clock;
+}
 
 SetReply make_reply(const Status& status);
 Error make_recovery_eviction();

@@ -280,6 +280,7 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modific
 Task<Result<pb::Outcome>> FileWriter::call_inode(pb::SetRequest request, std::vector<Bytes> payloads) {
   SetReply reply = co_await call_under_page_lease(std::move(request), std::move(payloads));
   SHOAL_CO_TRY(reply.get_status());
+  inode_clock_ = get_set_clock(reply);
   co_return std::move(*reply.response.mutable_outcome());
 }
 
@@ -311,10 +312,14 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
                                             ChunkRange range) {
   pb::SetRequest request = make_chunk_write(inode_id_, range, stripes);
   if (modification.content.empty()) request.mutable_write_chunk()->set_hole_length(range.get_length());
+  *request.mutable_write_chunk()->mutable_inode_clock() = inode_clock_;
   set_admission_fields(request);
   const SetReply reply = co_await session_.call_chunk_write(
       get_chunk_slot(inode_id_, range.index), std::move(request), modification.content.get_payloads(range));
-  co_return reply.get_status();
+  SHOAL_CO_TRY(reply.get_status());
+  if (pb::SetClock& latest = chunk_clocks_[reply.set_id]; latest.clock() < reply.response.clock())
+    latest = get_set_clock(reply);
+  co_return {};
 }
 
 Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modification,
@@ -327,6 +332,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_closes_write(modification.closes_write);
   write.set_buffering_time(buffering_time_);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
+  for (const auto& [set_id, set_clock] : chunk_clocks_) *write.add_chunk_clocks() = set_clock;
   if (!modification.content.empty() && modification.end > modification.offset)
     write.set_end(modification.end);
   if (modification.finishes_append)

@@ -88,6 +88,8 @@ class FileWriter {
   std::shared_ptr<LockGrant> grant_;
   MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
   MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
+  pb::SetClock inode_clock_;                        // See state/namespace/witnessed_clocks.h.
+  std::map<SetId, pb::SetClock> chunk_clocks_;
   std::size_t applied_length_ = 0;
   std::int64_t buffering_time_ = 0;  // Not 0 in append_batch.
 };

@@ -207,15 +207,17 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
     writes.push_back(context_.call_mutation(get_chunk_slot(inode_id, index), std::move(write),
                                             slice_payload(content, outcome.offset(), range)));
   }
-  for (const SetReply& reply : co_await await_all(context_.loop, std::move(writes)))
+  pb::StagedAppend staged;
+  for (const SetReply& reply : co_await await_all(context_.loop, std::move(writes))) {
     SHOAL_CO_TRY(reply.get_status());
+    *staged.add_chunk_clocks() = get_set_clock(reply);
+  }
   for (std::size_t offset = 0; const auto& item : batch) {
     const Bytes copy = content.slice(offset, item->payloads.front().size());
     SHOAL_CO_TRY(verify_payload_checksum(item->request, std::span(&copy, 1)));
     SHOAL_CO_TRY(verify_payload_checksum(item->request, item->payloads));
     offset += copy.size();
   }
-  pb::StagedAppend staged;
   staged.set_data_epoch(stripes.data_epoch());
   staged.set_offset(outcome.offset());
   co_return staged;

@@ -12,7 +12,7 @@ inline std::string make_verified_revival_key() { return make_key(Table::kIdentit
 // -> 1 from an uncertain election until the fence of the next recovery
 inline std::string make_uncertain_election_key() { return make_key(Table::kIdentity) + 'U'; }
 
-// SetIdentity.lost_after of an uncertain election. Most lose nothing, so no timestamp alone marks a file.
+// SetIdentity.lost_after of an uncertain election. See witnessed_clocks.h for the proof of a loss.
 constexpr Timestamp kNoKnownLoss = UINT64_MAX;
 
 // -> the timestamp of the last command that the survivor of a revival had

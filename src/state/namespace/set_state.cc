@@ -41,6 +41,7 @@ Status SetState::load() {
   for (const pb::SlotAssignment& assignment : identity_.assignments()) slot_map_.merge(assignment);
   SHOAL_TRY(pins.load());
   SHOAL_TRY(evicted_clients.load());
+  SHOAL_TRY(witnessed_clocks.load());
   SHOAL_TRY(lease_records.load_proxy_clients());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
@@ -116,7 +117,10 @@ Status SetState::set_incarnation(const pb::SetIncarnation& request) {
     }
   }
   counters_.set_last_id(std::max(counters_.last_id(), request.min_last_id()));
-  if (!next.is_fenced()) identity_.clear_lost_after();
+  if (!next.is_fenced()) {
+    identity_.clear_lost_after();
+    identity_.clear_uncertain_after();
+  }
   *identity_.mutable_incarnation() = next;
   put_record(store, make_key(Table::kIdentity), identity_);
   return {};
@@ -191,6 +195,7 @@ void SetState::skip_ids(std::uint64_t id_count) {
   counters_.set_last_id(counters_.last_id() + id_count);
   put_record(store, make_key(Table::kCounters), counters_);
   if (!identity_.has_lost_after()) identity_.set_lost_after(kNoKnownLoss);
+  if (!identity_.has_uncertain_after()) identity_.set_uncertain_after(get_clock());
   put_record(store, make_key(Table::kIdentity), identity_);
   store.put(make_uncertain_election_key(), encode_integer(1));
 }

@@ -17,6 +17,7 @@
 #include "state/namespace/listing_pins.h"
 #include "state/namespace/slot_growth.h"
 #include "state/namespace/transaction_table.h"
+#include "state/namespace/witnessed_clocks.h"
 
 namespace shoal {
 
@@ -77,6 +78,7 @@ class SetState {
   LeaseMarks leases;
   LeaseRecords lease_records{store};
   EvictedClients evicted_clients{store};
+  WitnessedClocks witnessed_clocks{store};
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;
 

@@ -33,6 +33,14 @@ class SuspectMarker {
     for (const auto& [set_id, description] : descriptions) {
       if (description.identity().has_lost_after())
         lost_after_ = std::min(lost_after_, description.identity().lost_after());
+      // An uncertain election that has provably dropped entries counts as a revival.
+      for (const pb::SetClock& witnessed : description.witnessed_clocks()) {
+        const auto other = descriptions.find(witnessed.set_id());
+        if (other == descriptions.end()) continue;
+        const pb::SetIdentity& identity = other->second.identity();
+        if (identity.has_uncertain_after() && identity.uncertain_after() < witnessed.clock())
+          lost_after_ = std::min(lost_after_, identity.uncertain_after());
+      }
     }
   }
 
