@@ -1,13 +1,14 @@
 """A direct read from another volume fills a page of a shared mapping while the page's removal writes it back.
 
-With --control the page is not removed.
+With --control the page is not removed. With --long-pause the mount is stopped until its watchdog answers the writeback.
 """
-# Properties: seconds=10 timeout=170
+# Properties: seconds=10 timeout=170 variant=long-pause
 import concurrent.futures
 import ctypes
 import mmap
 import os
 import signal
+import sys
 import threading
 import time
 
@@ -44,10 +45,16 @@ def check_buffer():
         removal, get_removal_stack = start_call(ctypes.CDLL(None).mmap, *arguments)
         require_within(lambda: b"fuse_launder_folio" in get_removal_stack(), 60, "the page is written back")
         time.sleep(0.2)  # The mount reads the WRITE.
+    is_paused = "--long-pause" in sys.argv and not IS_CONTROL
+    if is_paused:
+        os.kill(holder.process_id, signal.SIGSTOP)
     os.kill(source.process_id, signal.SIGCONT)
     require_within(lambda: not is_waiting_for_source(get_read_stack()), 60, "the read gets its reply")
     for process_id in cluster.list_server_pids().values():
         os.kill(process_id, signal.SIGCONT)
+    if is_paused:
+        concurrent.futures.wait([removal], timeout=10)
+        os.kill(holder.process_id, signal.SIGCONT)
     if not IS_CONTROL:
         removal.result()
     return (read.result(), buffer[:]) != (3, b"new") and f"the read's bytes are lost: buffer={buffer[:]}"
