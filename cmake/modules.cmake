@@ -12,3 +12,9 @@ function(add_shoal_module directory)
   target_include_directories(shoal_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(shoal_${name} PUBLIC ${ARGN} PRIVATE shoal_warnings)
 endfunction()
+
+# Adds the sources under src/DIRECTORY to the library of a module that they depend on, and that depends on them.
+function(add_module_directory target directory)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${directory}/*.cc)
+  target_sources(${target} PRIVATE ${sources})
+endfunction()

@@ -46,7 +46,7 @@ Task<Result<std::size_t>> write_prefix_from_buffer(OpenFile& file, std::uint64_t
     const std::uint64_t position = offset + written_size;
     const Bytes part(std::string(content.substr(written_size, kChunkSize - position % kChunkSize)));
     const Result<std::size_t> length = co_await file.write_part(position, part, call_start_time);
-    if (length.code() == ErrorCode::kNoSpace && written_size != 0) break;
+    if (is_space_error(length.code()) && written_size != 0) break;
     SHOAL_CO_TRY(length);
     written_size += *length;
     if (*length < part.size()) break;

@@ -68,9 +68,10 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
 extern "C" int shoal_statvfs(shoal_client* client, struct statvfs* status) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"status", status}}));
-    SHOAL_ASSIGN(const pb::VolumeUsage usage,
-                 client->run_task([](Volume& volume) { return volume.get_client().get_usage(); }));
-    *status = to_statvfs(usage);
+    SHOAL_ASSIGN(const Capacity capacity, client->run_task([](Volume& volume) {
+      return volume.get_client().get_capacity(kRootInodeId);
+    }));
+    *status = to_statvfs(capacity);
     return {};
   });
 }

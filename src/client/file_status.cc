@@ -50,16 +50,17 @@ struct stat to_stat(const Attributes& attributes) {
 }
 
 // There is no inode limit, so each free block counts as a free inode.
-struct statvfs to_statvfs(const pb::VolumeUsage& usage) {
+struct statvfs to_statvfs(const Capacity& capacity) {
+  const pb::VolumeUsage& usage = capacity.usage;
   struct statvfs status = {};
   status.f_bsize = kFragmentSize;
   status.f_frsize = kFragmentSize;
   status.f_blocks = usage.total_bytes() / kFragmentSize;
   status.f_bfree = usage.available_bytes() / kFragmentSize;
   status.f_bavail = usage.usable_bytes() / kFragmentSize;
-  status.f_ffree = status.f_bfree;
+  status.f_files = capacity.max_inode_count.value_or(usage.inode_count() + status.f_bfree);
+  status.f_ffree = status.f_files - std::min(status.f_files, usage.inode_count());
   status.f_favail = status.f_ffree;
-  status.f_files = usage.inode_count() + status.f_ffree;
   status.f_namemax = kMaxNameLength;
   return status;
 }

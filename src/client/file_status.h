@@ -10,7 +10,7 @@
 namespace shoal {
 
 struct stat to_stat(const Attributes& attributes);
-struct statvfs to_statvfs(const pb::VolumeUsage& usage);
+struct statvfs to_statvfs(const Capacity& capacity);
 // `flags` is the mode of fallocate. Fails with kUnsupported.
 Result<AllocationMode> parse_allocation_mode(int flags);
 // Clamps `time` to the years 1677 to 2262.

@@ -51,7 +51,7 @@ Task<SetReply> Session::call_mutation(Slot slot, pb::SetRequest request, std::ve
   const std::uint32_t channel = retry_ids_.acquire_channel(request, router.get_clock());
   SetReply reply = co_await router.call_slot(slot, std::move(request), std::move(payloads));
   change.record_reply(reply.response.outcome());
-  if (reply.response.is_nearly_full() || reply.get_code() == ErrorCode::kNoSpace)
+  if (reply.response.is_nearly_full() || is_space_error(reply.get_code()))
     write_budget.record_nearly_full_set();
   latest_file_time = std::max(latest_file_time, reply.response.outcome().attributes().change_time());
   watches.record_reply(interest, reply.response.outcome(), send_time);
@@ -105,15 +105,18 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
       .modification_time = attributes.modification_time(),
       .change_time = attributes.change_time(),
       .device = attributes.device(),
+      .project_id = attributes.project_id(),
       .parent_id = attributes.directory().parent_id(),
       .access_acl = attributes.access_acl(),
       .default_acl = attributes.default_acl()};
+  if (result.inode_id == root_id) result.parent_id = root_id;
   latest_file_time = std::max(latest_file_time, result.change_time);
   result.version = get_inode_version(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
+  if (attributes.has_directory()) record_project(result.inode_id, result.project_id);
   result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
   if (!result.is_wide) return result;
   result.has_exact_times =
@@ -124,6 +127,15 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
     if (change.timestamp > result.version) result.change_time = change.file_time;
   }
   return result;
+}
+
+ProjectId Session::guess_project(InodeId directory_id) {
+  const ProjectId* project_id = directory_projects_.find(directory_id);
+  return project_id != nullptr ? *project_id : kNoProject;
+}
+
+void Session::record_project(InodeId directory_id, ProjectId project_id) {
+  if (project_id != kNoProject) directory_projects_[directory_id] = project_id;
 }
 
 std::optional<pb::Entry> Session::take_hint(const Location& location) {

@@ -25,6 +25,7 @@
 #include "client/names/inode_placement.h"
 #include "client/types.h"
 #include "client/walk/walk_prefetcher.h"
+#include "protocol/projects.h"
 #include "routing/replica_reader.h"
 #include "routing/retry_id_allocator.h"
 #include "routing/router.h"
@@ -62,6 +63,9 @@ class Session {
   }
   // Also records a directory's layout.
   Attributes import_attributes(const pb::Attributes& attributes);
+  // The project that a directory is known to have, or else kNoProject. Servers verify it.
+  ProjectId guess_project(InodeId directory_id);
+  void record_project(InodeId directory_id, ProjectId project_id);
 
   // What a name last referred to. A hint saves a round trip when a plan is made, and servers verify it.
   void set_hint(const Location& location, const pb::Entry* entry);
@@ -115,6 +119,7 @@ class Session {
   FileWatches watches{*this};
   HeartbeatSender heartbeats{*this};
   DirectoryMoveListener* move_listener = nullptr;
+  InodeId root_id = kRootInodeId;  // See Client::select_project.
 
  private:
   struct DirectoryChange {
@@ -140,6 +145,7 @@ class Session {
   RetryIdAllocator retry_ids_{id};
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
   GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
+  GenerationCache<InodeId, ProjectId> directory_projects_{16384};
   absl::btree_map<InodeId, OpenInode> open_inodes_;
   MonotonicTime next_renewal_time_;                          // Of the open inodes that no heartbeat renews.
   std::set<std::multimap<Slot, InodeId>> pending_renewals_;  // The batches that await a reply.

@@ -92,7 +92,7 @@ class FileSystem {
   Task<Status> set_attributes(Request& request, NodeId node_id, AttributeChanges changes,
                               std::optional<std::uint64_t> handle_id);
   Task<Status> read_symlink(Request& request, NodeId node_id);
-  Task<Status> get_usage(Request& request);
+  Task<Status> get_usage(Request& request, NodeId node_id);
 
   // Regular files.
   Task<Status> create_file(Request& request, NodeLocation location, std::uint32_t mode, int flags);
@@ -248,7 +248,7 @@ class FileSystem {
   Client& client_;
   KernelCaller& kernel_;
   FileSystemOptions options_;
-  NodeTable nodes_;
+  NodeTable nodes_{client_.get_root_id()};
   AccessRecorder accesses_{loop_, client_, kernel_, nodes_, options_.access_times};
   LookupHistory lookup_history_;
   AnonymousLookups anonymous_lookups_{loop_, client_, kernel_, nodes_};

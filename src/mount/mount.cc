@@ -120,6 +120,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     co_return make_error(status.code(), "cannot {} the servers in {}: {}", action,
                          options.config_path.string(), status.error().to_string());
   }
+  if (options.project_path) SHOAL_CO_TRY(co_await client.select_project(*options.project_path));
   client.describe_process(options.mount_point.string());
   client.enable_short_leases();
   client.get_content_cache().get_store().set_capacity(

@@ -54,6 +54,8 @@ Status set_size(std::string_view value, MountOptions& options) {
 
 constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
     {"config", "FILE", "The cluster's client.toml", set_text<&MountOptions::config_path>},
+    {"project", "PATH", "Show only this project. It is no security boundary",
+     set_text<&MountOptions::project_path>},
     {"ro", "", "Refuse changes with EROFS", set_flag<&MountOptions::is_read_only>},
     {"rw", "", "Allow changes; the default", set_flag<&MountOptions::is_read_only, false>},
     {"allow_other", "", "Let all users of this host use the mount, subject to file permissions",

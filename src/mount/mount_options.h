@@ -16,6 +16,7 @@ namespace shoal {
 struct MountOptions {
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
+  std::optional<std::string> project_path;
   std::filesystem::path log_path;  // Empty: stderr in the foreground, otherwise syslog.
   std::string metrics_address;     // Empty: no metrics.
   Duration connect_timeout = 10s;

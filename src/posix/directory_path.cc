@@ -26,9 +26,10 @@ Task<Result<std::vector<PathStep>>> find_directory_path(Client& client, InodeId 
                                                         NameHint get_hint) {
   std::vector<PathStep> steps;
   absl::flat_hash_set<InodeId> visited_ids;
-  for (InodeId inode_id = directory_id; inode_id != kRootInodeId;
+  for (InodeId inode_id = directory_id; inode_id != client.get_root_id();
        inode_id = steps.back().directory.parent_id) {
-    if (!visited_ids.insert(inode_id).second) co_return ErrorCode::kStaleHandle;
+    // A recovery can move a directory out of the project that is the root.
+    if (inode_id == kRootInodeId || !visited_ids.insert(inode_id).second) co_return ErrorCode::kStaleHandle;
     const Result<Attributes> fetched = co_await client.get_attributes(inode_id);
     SHOAL_CO_ASSIGN(const Attributes directory, steps.empty() ? fetched : map_missing_inode(fetched));
     SHOAL_CO_ASSIGN(std::string name, co_await find_name(client, directory, get_hint(inode_id)));

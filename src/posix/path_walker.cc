@@ -15,7 +15,7 @@ constexpr int kMaxFollowedLinkCount = 40;  // As on Linux.
 
 Task<Result<PathWalker>> PathWalker::walk_to_parent(Client& client, const Caller& caller,
                                                     std::string_view path) {
-  SHOAL_CO_ASSIGN(const Attributes root, co_await client.get_permissions(kRootInodeId));
+  SHOAL_CO_ASSIGN(const Attributes root, co_await client.get_permissions(client.get_root_id()));
   PathWalker walker(client, caller, root);
   SHOAL_CO_TRY(walker.push_components(path));
   SHOAL_CO_TRY(co_await walker.resolve_components());

@@ -32,7 +32,7 @@ class ReadSetCheck {
     for (const std::string& key : log.keys) {
       const auto covers_key = [&](const KeyRange& range) { return range.begin <= key && key < range.end; };
       SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key) ||
-                      is_written_during_move(key),
+                      is_written_during_move(key) || get_table(key) == Table::kProjectUsage,
                   "a read is outside the read set: key={} {}", escape_name(key), message_.ShortDebugString());
     }
     for (const KeyRange& scanned : log.ranges) {

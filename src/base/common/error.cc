@@ -41,6 +41,8 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kBadHandle, EBADF},
     {ErrorCode::kBusy, EBUSY},
     {ErrorCode::kEvicted, ESHUTDOWN},
+    {ErrorCode::kCrossProject, EXDEV},
+    {ErrorCode::kQuotaExceeded, EDQUOT},
 });
 
 }  // namespace

@@ -42,6 +42,8 @@ enum class ErrorCode : std::uint8_t {
   kBadHandle = 41,
   kBusy = 42,
   kEvicted = 50,  // Final for a session. A mutation may have taken effect before the eviction.
+  kCrossProject = 56,
+  kQuotaExceeded = 57,
 
   // Refusals after which the same request is sent again.
   kUnavailable = 64,  // The outcome of a mutation is unknown.
@@ -61,6 +63,11 @@ enum class ErrorCode : std::uint8_t {
   kSlotImbalance = 110,  // The slot has received far more inodes than its set's other slots.
   kSetImbalance = 111,   // The set has far less free space than the volume.
 };
+
+// True for the refusals after which a call may succeed once files are removed.
+constexpr bool is_space_error(ErrorCode code) {
+  return code == ErrorCode::kNoSpace || code == ErrorCode::kQuotaExceeded;
+}
 
 struct Error {
   ErrorCode code = ErrorCode::kIo;

@@ -110,7 +110,7 @@ void WriteQueue::discard_writes(const Error& cause) {
   session_.write_budget.release_bytes(std::exchange(next_batch_, {}).charged_bytes);
   finished_count_ = added_count_;
   ++loss_count_;
-  const bool keeps_code = cause.code == ErrorCode::kNoSpace || cause.code == ErrorCode::kTimeout;
+  const bool keeps_code = is_space_error(cause.code) || cause.code == ErrorCode::kTimeout;
   last_loss_ = make_error(keeps_code ? cause.code : ErrorCode::kIo,
                           "buffered writes to inode {} were not saved: {}", inode_id_, cause.to_string());
   if (loss_handler_) loss_handler_(last_loss_);

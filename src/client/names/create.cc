@@ -20,6 +20,7 @@ pb::NewInode make_new_inode(const NewFile& file) {
   if (!file.default_acl.empty()) inode.set_default_acl(file.default_acl);
   if (file.access_time) inode.set_access_time(*file.access_time);
   if (file.modification_time) inode.set_modification_time(*file.modification_time);
+  if (file.project) *inode.mutable_project() = *file.project;
   inode.set_counts_subdirectories(S_ISDIR(file.mode));
   return inode;
 }
@@ -50,6 +51,7 @@ Task<Status> create_in_other_slot(Transaction& transaction, InodePlacement place
   pb::Step::CreateInode& create = *step.mutable_create_inode();
   create.set_slot(slot);
   create.set_parent_id(name.directory_id());
+  create.set_project_id(transaction.get_session().guess_project(name.directory_id()));
   *create.mutable_inode() = make_new_inode(file);
   const Status status =
       co_await run_while_reachable(transaction.get_session().router, SlotSet(Interval{slot, slot + 1}),
@@ -58,7 +60,8 @@ Task<Status> create_in_other_slot(Transaction& transaction, InodePlacement place
   if (status.code() == ErrorCode::kUnavailable) co_return ErrorCode::kNeedsTransaction;
   SHOAL_CO_TRY(status);
   attributes = transaction.get_outcome().attributes();
-  pb::Step insert = make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT);
+  pb::Step insert =
+      make_insert_entry(std::move(name), attributes.inode_id(), file.mode & S_IFMT, attributes.project_id());
   insert.mutable_insert_entry()->set_names_new_inode(true);
   SHOAL_CO_TRY(co_await transaction.commit({std::move(insert)}));
   if (!S_ISDIR(file.mode)) co_return {};
@@ -70,10 +73,10 @@ Task<Status> create_in_other_slot(Transaction& transaction, InodePlacement place
   co_return {};
 }
 
-// A full set refuses a new name without examining it, but kExists takes precedence.
+// A full set or project refuses a new name without examining it, but kExists takes precedence.
 Task<Status> run_insertion(Session& session, const Location& location, Transaction::Plan plan) {
   const Status status = co_await Transaction::run(session, plan);
-  if (status.code() != ErrorCode::kNoSpace) co_return status;
+  if (!is_space_error(status.code())) co_return status;
   const Result<pb::Outcome> existing = co_await fetch_entry(session, location);
   co_return existing ? ErrorCode::kExists : status;
 }
@@ -101,6 +104,10 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
             : create_in_other_slot(transaction, placement, std::move(name), file, attributes);
     attributes.Clear();
     const Status status = co_await creation;
+    if (status.code() == ErrorCode::kCrossProject && !file.project) {
+      session_->record_project(location.directory_id, transaction.get_outcome().directory_project_id());
+      co_return ErrorCode::kNeedsTransaction;
+    }
     // The inode was accepted, so an error concerns its entry.
     if (attributes.inode_id() != 0) co_return status;
     co_return placer.record_result(placement, status.code()) ? ErrorCode::kNeedsTransaction : status;
@@ -120,7 +127,7 @@ Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
     SHOAL_CO_TRY(co_await transaction.prepare(std::move(add_link)));
     attributes = transaction.get_outcome().attributes();
     SHOAL_CO_TRY(co_await transaction.commit(
-        {make_insert_entry(std::move(name), inode_id, attributes.mode() & S_IFMT)}));
+        {make_insert_entry(std::move(name), inode_id, attributes.mode() & S_IFMT, attributes.project_id())}));
     attributes.set_link_count(attributes.link_count() + 1);
     co_return {};
   };

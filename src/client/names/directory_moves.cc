@@ -39,7 +39,9 @@ DirectoryMoveListener::~DirectoryMoveListener() { session_.move_listener = nullp
 
 Task<> DirectoryMoveListener::run_hook(pb::Recall announcement) {
   Location destination{announcement.move().parent_id(), announcement.move().name()};
-  co_await hook_(announcement.inode_id(), std::move(destination));
+  // Nothing above the root of a session is visible.
+  if (announcement.inode_id() != session_.root_id)
+    co_await hook_(announcement.inode_id(), std::move(destination));
   session_.acknowledge_recall(announcement);
 }
 

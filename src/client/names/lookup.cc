@@ -117,8 +117,8 @@ Task<Result<Resolved>> Client::resolve_dangling_name(Location location) {
 
 Task<Result<Attributes>> Client::lookup_path(std::string path) {
   const std::vector<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
-  if (names.empty()) co_return co_await get_attributes(kRootInodeId);
-  InodeId directory_id = kRootInodeId;
+  if (names.empty()) co_return co_await get_attributes(get_root_id());
+  InodeId directory_id = get_root_id();
   for (const std::string& name : std::span(names).first(names.size() - 1)) {
     SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(*session_, {directory_id, name}));
     if (!S_ISDIR(outcome.entry().file_type())) co_return ErrorCode::kNotDirectory;

@@ -15,6 +15,7 @@ struct Expectation {
   bool is_inode_remote = false;
   CheckedInode checked_inode_id;
   std::vector<InodeId> ancestor_ids;
+  bool removes_project = false;
 
   [[nodiscard]] bool has_ancestors() const { return ancestor_ids.size() > 1; }
 };
@@ -22,6 +23,7 @@ struct Expectation {
 pb::Step make_removal(pb::EntryName name, RemovalPurpose purpose, InodeId removed_inode_id,
                       const Expectation& expectation) {
   pb::Step step = make_remove_entry(std::move(name), purpose, removed_inode_id);
+  step.mutable_remove_entry()->set_removes_project(expectation.removes_project);
   if (expectation.checked_inode_id)
     step.mutable_remove_entry()->set_checked_inode_id(*expectation.checked_inode_id);
   return step;
@@ -108,11 +110,13 @@ Task<Status> try_remove_directory(Transaction& transaction, const Location& loca
 }
 
 Task<Status> remove_name(Session& session, Location location, CheckedInode checked_inode_id,
-                         std::vector<InodeId> ancestor_ids, decltype(try_unlink)* try_remove) {
+                         std::vector<InodeId> ancestor_ids, decltype(try_unlink)* try_remove,
+                         bool removes_project = false) {
   SHOAL_CO_TRY(validate_name(location.name));
   Expectation expectation{.entry = session.take_hint(location),
                           .checked_inode_id = checked_inode_id,
-                          .ancestor_ids = std::move(ancestor_ids)};
+                          .ancestor_ids = std::move(ancestor_ids),
+                          .removes_project = removes_project};
   const Status status = co_await Transaction::run(
       session, [&](Transaction& transaction) { return try_remove(transaction, location, expectation); });
   if (status && try_remove == try_remove_directory && expectation.entry) {
@@ -134,6 +138,11 @@ void Client::add_hint(InodeId directory_id, const DirectoryEntry& entry) {
 Task<Status> Client::unlink(Location location, CheckedInode checked_inode_id,
                             std::vector<InodeId> ancestor_ids) {
   return remove_name(*session_, std::move(location), checked_inode_id, std::move(ancestor_ids), try_unlink);
+}
+
+Task<Status> Client::remove_project(Location location, InodeId project_id) {
+  return remove_name(*session_, std::move(location), project_id, {}, try_remove_directory,
+                     /*removes_project=*/true);
 }
 
 Task<Status> Client::remove_directory(Location location, CheckedInode checked_inode_id,

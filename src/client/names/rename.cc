@@ -92,6 +92,8 @@ class Rename {
     remove.mutable_remove_entry()->set_removed_inode_id(source_hint_->inode_id());
     remove.mutable_remove_entry()->set_updates_change_time(
         !S_ISDIR(source_hint_->file_type()) && get_slot(source_hint_->inode_id()) == get_step_slot(remove));
+    source_hint_->set_project_id(session_.guess_project(source_.directory_id));
+    remove.mutable_remove_entry()->set_project_id(source_hint_->project_id());
     *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
     SHOAL_CO_TRY(co_await transaction.commit_in_parallel(std::move(remove), std::move(insert)));
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();

@@ -11,12 +11,14 @@ pb::Step make_remove_entry(pb::EntryName name, RemovalPurpose purpose, InodeId r
   return step;
 }
 
-pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t file_type) {
+pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t file_type,
+                           ProjectId project_id) {
   pb::Step step;
   pb::Step::InsertEntry& insert = *step.mutable_insert_entry();
   *insert.mutable_name() = std::move(name);
   insert.mutable_entry()->set_inode_id(inode_id);
   insert.mutable_entry()->set_file_type(file_type);
+  insert.mutable_entry()->set_project_id(project_id);
   return step;
 }
 

@@ -8,7 +8,8 @@ namespace shoal {
 using RemovalPurpose = pb::Step::RemoveEntry::Purpose;
 
 pb::Step make_remove_entry(pb::EntryName name, RemovalPurpose purpose, InodeId removed_inode_id = 0);
-pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t file_type);
+pb::Step make_insert_entry(pb::EntryName name, InodeId inode_id, std::uint32_t file_type,
+                           ProjectId project_id);
 pb::Step make_drop_link(InodeId inode_id);
 pb::Step make_remove_directory(InodeId directory_id);
 

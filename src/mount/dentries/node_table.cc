@@ -13,13 +13,14 @@ void erase_if_equal(Index& index, const typename Index::key_type& key, NodeId no
 
 }  // namespace
 
-NodeTable::NodeTable() {
-  nodes_[kRootNodeId] = {.inode_id = kRootInodeId, .lookup_count = INT64_MAX};
-  directories_[kRootNodeId].attributes = {.inode_id = kRootInodeId, .mode = S_IFDIR, .link_count = 1};
+NodeTable::NodeTable(InodeId root_id) {
+  nodes_[kRootNodeId] = {.inode_id = root_id, .lookup_count = INT64_MAX};
+  directories_[kRootNodeId].attributes = {.inode_id = root_id, .mode = S_IFDIR, .link_count = 1};
+  nodes_by_inode_[root_id] = kRootNodeId;
 }
 
 InodeId NodeTable::get_inode_id(NodeId node_id) const {
-  if ((node_id & (kDirectoryBit | kAliasBit)) == 0) return node_id;
+  if ((node_id & (kDirectoryBit | kAliasBit)) == 0 && node_id != kRootNodeId) return node_id;
   const auto node = nodes_.find(node_id);
   return node == nodes_.end() ? 0 : node->second.inode_id;
 }
@@ -31,7 +32,7 @@ NodeState* NodeTable::find_state(NodeId node_id) {
 
 NodeId NodeTable::find_node(InodeId inode_id) const {
   if (const auto node = nodes_by_inode_.find(inode_id); node != nodes_by_inode_.end()) return node->second;
-  return nodes_.contains(inode_id) ? inode_id : 0;
+  return inode_id != kRootNodeId && nodes_.contains(inode_id) ? inode_id : 0;
 }
 
 void NodeTable::forget_node(NodeId node_id, std::uint64_t lookup_count) {
@@ -100,7 +101,7 @@ NodeLocation NodeTable::get_location(NodeId node_id) const {
 }
 
 InodeId NodeTable::get_parent_inode_id(NodeId node_id) const {
-  if (node_id == kRootNodeId) return kRootInodeId;
+  if (node_id == kRootNodeId) return get_inode_id(kRootNodeId);
   const auto directory = directories_.find(node_id);
   return directory == directories_.end() ? 0 : get_inode_id(directory->second.location.parent);
 }

@@ -99,7 +99,7 @@ struct NodeState {
 
 class NodeTable {
  public:
-  NodeTable();
+  explicit NodeTable(InodeId root_id = kRootInodeId);
 
   // Returns 0 for a directory or alias that the kernel has forgotten.
   [[nodiscard]] InodeId get_inode_id(NodeId node_id) const;

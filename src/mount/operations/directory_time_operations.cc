@@ -13,8 +13,8 @@ namespace shoal {
 
 // The kernel reports the inode number 0 until the root's first GETATTR.
 InodeId FileSystem::to_inode_id(const FileId& file_id) {
-  return file_id.first == kernel_.get_mount_point().device ? std::max<InodeId>(file_id.second, kRootInodeId)
-                                                           : 0;
+  if (file_id.first != kernel_.get_mount_point().device) return 0;
+  return file_id.second <= kRootNodeId ? client_.get_root_id() : file_id.second;
 }
 
 Task<bool> FileSystem::may_be_stat_target(const Request& request, InodeId directory_id) {

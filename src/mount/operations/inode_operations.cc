@@ -219,10 +219,10 @@ Task<Status> FileSystem::read_symlink(Request& request, NodeId node_id) {
   co_return {};
 }
 
-Task<Status> FileSystem::get_usage(Request& request) {
+Task<Status> FileSystem::get_usage(Request& request, NodeId node_id) {
   request.enable_abandonment();
-  SHOAL_CO_ASSIGN(const pb::VolumeUsage usage, co_await client_.get_usage());
-  const struct statvfs status = to_statvfs(usage);
+  SHOAL_CO_ASSIGN(const Capacity capacity, co_await client_.get_capacity(nodes_.get_inode_id(node_id)));
+  const struct statvfs status = to_statvfs(capacity);
   request.send_reply(fuse_reply_statfs, &status);
   co_return {};
 }

@@ -83,8 +83,8 @@ void add_inode_operations(fuse_lowlevel_ops& table) {
   table.readlink = [](fuse_req_t request, fuse_ino_t node_id) {
     dispatch(request, &FileSystem::read_symlink, node_id);
   };
-  table.statfs = [](fuse_req_t request, fuse_ino_t /*node_id*/) {
-    dispatch(request, &FileSystem::get_usage);
+  table.statfs = [](fuse_req_t request, fuse_ino_t node_id) {
+    dispatch(request, &FileSystem::get_usage, node_id);
   };
 }
 

@@ -184,7 +184,7 @@ Task<Result<std::size_t>> WritePath::write_chunks_in_order(OpenFile& file, std::
     const Bytes part = content.slice(written_length, kChunkSize - position % kChunkSize);
     const Result<std::size_t> length = co_await file.write_part(position, part, call_start_time);
     if (!length && written_length != 0) {
-      if (length.code() == ErrorCode::kNoSpace) break;
+      if (is_space_error(length.code())) break;
       updater_.record_written_end(position);
     }
     SHOAL_CO_TRY(length);

@@ -48,6 +48,26 @@ StageResult reserve_space(AdmissionContext& context, Mutation& mutation) {
   return wait_for_space(context, mutation, cost);
 }
 
+StageResult reserve_quota(AdmissionContext& context, Mutation& mutation) {
+  if (mutation.quota) return Status();
+  const std::size_t payload_size = mutation.payloads.empty() ? 0 : mutation.payloads.front().size();
+  SHOAL_ASSIGN(ProjectGrowth growth,
+               estimate_project_growth(context.leader.state, mutation.command, payload_size));
+  if (growth.project_id == kNoProject || context.quota_gate.try_reserve(growth, mutation.quota))
+    return Status();
+  SHOAL_TRY(context.leader.state.check_ownership(mutation.request));
+  // The state machine answers a request that has run with its first outcome.
+  SHOAL_ASSIGN(const bool is_repeated, has_run(context.leader.state, mutation.request));
+  if (is_repeated) return ErrorCode::kQuotaExceeded;
+  return context.quota_gate.wait_and_reserve(std::move(growth), mutation.call_start_time, mutation.quota);
+}
+
+// The first change of a wide directory learns its project only with the attachment.
+StageResult reserve_quota_after_attachment(AdmissionContext& context, Mutation& mutation) {
+  if (mutation.command.attachments().empty()) return Status();
+  return reserve_quota(context, mutation);
+}
+
 StageResult pass_refusal_fence(AdmissionContext& context, Mutation& mutation) {
   if (!mutation.request.has_retry_id() || mutation.fenced_proposal) return Status();
   SHOAL_TRY(context.refusals.check_request(mutation.request));
@@ -176,6 +196,7 @@ StageResult fence_open_writes(AdmissionContext& context, Mutation& mutation) {
 // waited returns kBlocked.
 constexpr auto kStages = std::to_array<AdmissionStage>({
     recall_short_leases,
+    reserve_quota,
     reserve_space,
     pass_refusal_fence,
     order_chunk_writes,
@@ -185,6 +206,7 @@ constexpr auto kStages = std::to_array<AdmissionStage>({
     revoke_leases,
     recall_page_permits,
     attach_directories,
+    reserve_quota_after_attachment,
     check_deadline,
     limit_proposed_bytes,
     confirm_reservation,
@@ -211,7 +233,7 @@ bool is_space_refusal(ErrorCode code) {
 
 bool is_final_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
-         code == ErrorCode::kInvalidArgument || is_space_refusal(code);
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kQuotaExceeded || is_space_refusal(code);
 }
 
 Task<Status> admit_mutation(AdmissionContext& context, Mutation& mutation) {

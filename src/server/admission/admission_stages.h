@@ -12,6 +12,7 @@
 #include "server/leases/page_permit_manager.h"
 #include "server/leases/short_lease_manager.h"
 #include "server/leases/write_lease_recaller.h"
+#include "server/projects/quota_gate.h"
 
 namespace shoal {
 
@@ -20,6 +21,7 @@ struct AdmissionContext {
   LeaderContext& leader;
   RequestGate& gate;
   SpaceGate& space_gate;
+  QuotaGate& quota_gate;
   LeaseManager& leases;
   WriteLeaseRecaller& write_leases;
   ShortLeaseManager& short_leases;
@@ -51,6 +53,7 @@ struct Mutation {
   // Kept between proposals.
   std::optional<ShortLeaseManager::Change> short_lease_change;
   std::optional<SpaceGate::Reservation> space;
+  std::optional<QuotaGate::Reservation> quota;
   std::optional<RefusalFence::Proposal> fenced_proposal;
   RecordQueues::Ticket lock_ticket;
   RecordQueues::Ticket chunk_ticket;

@@ -20,6 +20,9 @@ void squash_owner(auto& message) {
 Status validate_new_inode(const pb::NewInode& inode, std::size_t payload_size) {
   const std::uint32_t mode = inode.mode();
   SHOAL_TRY(validate_acl_sizes(inode));
+  SHOAL_TRY(
+      require(!inode.has_project() || S_ISDIR(mode), "a project's root is a directory: mode={:#o}", mode));
+  SHOAL_TRY(validate_project_fields(inode.project()));
   if (inode.symlink_target().size() > kMaxSymlinkLength) return ErrorCode::kNameTooLong;
   SHOAL_TRY(require(
       mode <= (S_IFMT | 07777) && (S_ISREG(mode) || S_ISDIR(mode) || S_ISLNK(mode) || S_ISFIFO(mode) ||
@@ -130,6 +133,13 @@ Status validate_steps(const pb::SetRequest& request, const ValidationContext& co
   return require(!may_decide || transaction->decision_slot() == request.slot(),
                  "a commit must go to the decision slot: slot={} decision_slot={}", request.slot(),
                  transaction->decision_slot());
+}
+
+bool has_administrative_step(const pb::SetRequest& request) {
+  return std::ranges::any_of(get_steps(request), [](const pb::Step* step) {
+    return step->create_entry().inode().has_project() || step->create_inode().inode().has_project() ||
+           step->remove_entry().removes_project() || step->insert_entry().ignores_project();
+  });
 }
 
 void squash_step(pb::Step& step) {

@@ -47,6 +47,16 @@ Status validate_items(const pb::SetRequest& request, const auto& items, auto get
 // For an Execute or Prepare request.
 Status validate_steps(const pb::SetRequest& request, const ValidationContext& context);
 // Replaces user and group id 0 in an inode that `step` creates.
+// For a Project or a SetProject.
+Status validate_project_fields(const auto& project) {
+  SHOAL_TRY(validate_limit("path_size", project.path().size(), PATH_MAX));
+  SHOAL_TRY(validate_limit("max_bytes", project.max_bytes(), kMaxProjectLimit));
+  return validate_limit("max_files", project.max_files(), kMaxProjectLimit);
+}
+
+// True if a step of `request` creates or removes a project, or bypasses its boundary.
+bool has_administrative_step(const pb::SetRequest& request);
+
 void squash_step(pb::Step& step);
 
 }  // namespace shoal

@@ -13,12 +13,11 @@ namespace shoal {
 
 class MutationProposer {
  public:
-  MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, LeaseManager& leases,
-                   WriteLeaseRecaller& write_leases, ShortLeaseManager& short_leases,
+  MutationProposer(LeaderContext& context, RequestGate& gate, SpaceGate& space_gate, QuotaGate& quota_gate,
+                   LeaseManager& leases, WriteLeaseRecaller& write_leases, ShortLeaseManager& short_leases,
                    OpenWriteDeadlines& open_writes, PagePermitManager& page_permits)
-      : context_(context),
-        admission_{context, gate, space_gate, leases, write_leases, short_leases, open_writes, page_permits} {
-  }
+      : context_(context), admission_{context,      gate,         space_gate,  quota_gate,  leases,
+                                      write_leases, short_leases, open_writes, page_permits} {}
 
   // Replaces `response`. Does not change `request`, which the command borrows. The command starts as
   // a copy of `plan`, which has no request.

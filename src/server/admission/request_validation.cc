@@ -15,7 +15,10 @@ constexpr std::size_t kMaxRequestSize = 4 * kMiB;
 constexpr int kMaxRequestDepth = 32;
 
 Status authorize_request(const Operation& operation, const pb::SetRequest& request, Role role) {
-  if (operation.roles.contains(role)) return {};
+  if (operation.roles.contains(role) &&
+      (operation.needs_administrator == nullptr || kAdministratorRoles.contains(role) ||
+       !operation.needs_administrator(request)))
+    return {};
   if (role == Role::kReadOnlyClient && operation.roles.contains(Role::kClient)) {
     if (operation.is_read_only != nullptr && operation.is_read_only(request)) return {};
     return Error{ErrorCode::kReadOnly, "the client's credential is read-only"};

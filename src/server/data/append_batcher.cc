@@ -138,8 +138,7 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
     return context_.loop.now() - item->call_start_time < kSpaceWaitTimeout;
   };
   // The timeout of one call must not fail later ones, which join the next batch.
-  if (staged.code() == ErrorCode::kNoSpace && !has_time_left(oldest_item))
-    std::erase_if(batch, has_time_left);
+  if (is_space_error(staged.code()) && !has_time_left(oldest_item)) std::erase_if(batch, has_time_left);
   std::vector<Task<Status>> proposals;
   for (const std::shared_ptr<QueuedRequest>& item : batch) {
     pb::SetCommand plan;
@@ -153,7 +152,7 @@ Task<> AppendBatcher::append_staged(RequestBatch batch) {
       staged->set_is_last(item == batch.back());
       *plan.mutable_staged_append() = *staged;
       staged->set_offset(staged->offset() + item->request.append().length());
-    } else if (staged.code() == ErrorCode::kNoSpace || staged.code() == ErrorCode::kCorruption ||
+    } else if (is_space_error(staged.code()) || staged.code() == ErrorCode::kCorruption ||
                staged.code() == ErrorCode::kWouldBlock || staged.code() == ErrorCode::kLockExpired) {
       plan.set_refusal_code(static_cast<std::uint32_t>(staged.code()));
     } else {
@@ -180,6 +179,7 @@ Task<Result<pb::StagedAppend>> AppendBatcher::stage_content(const RequestBatch& 
   request.mutable_append()->set_length(content.size());
   // A pending append has failed, has exceeded its grace period, or began under an earlier leader.
   request.mutable_append()->set_cancelled_epoch(pending_appends_.get_epoch(inode_id));
+  set_call_age(request, context_.loop.now() - call_start_time);
   const std::uint32_t channel = context_.retry_ids.acquire_channel(request, context_.state.get_clock());
   pb::SetResponse response;
   co_await proposer_.propose(request, {}, response);

@@ -37,6 +37,7 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id, 
     co_return ErrorCode::kInvalidArgument;
   }
   attachment.set_sole_writer_id(reply.response.sole_writer_id());
+  attachment.set_project_id(reply.response.outcome().attributes().project_id());
   co_return attachment;
 }
 

@@ -40,11 +40,13 @@ std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space)
 }
 
 ClosedFileCollector::ClosedFileCollector(LeaderContext& context, Transport& transport, const FileUseLog& uses,
-                                         GarbageCollector& garbage_collector, ChunkCollector& chunk_collector)
+                                         GarbageCollector& garbage_collector, ChunkCollector& chunk_collector,
+                                         QuotaGate& quota_gate)
     : context_(context),
       transport_(transport),
       garbage_collector_(garbage_collector),
       chunk_collector_(chunk_collector),
+      quota_gate_(quota_gate),
       uses_(uses) {
   tasks_.spawn(run_rounds());
 }
@@ -104,7 +106,8 @@ bool ClosedFileCollector::find_orphans() {
                           .open_until = now,
                           .next_poll_time = now + kRenewalTimeout - kPollPeriod,
                           .space = inode ? estimate_file_space(*inode) : FileSpace(),
-                          .is_striped = size > kChunkSize};
+                          .is_striped = size > kChunkSize,
+                          .project_id = inode ? inode->attributes().project_id() : kNoProject};
       orphans_.emplace(inode_id, orphan);
       unlinked_space_ += orphan.space;
     }
@@ -147,7 +150,7 @@ std::vector<InodeId> ClosedFileCollector::select_candidates() {
     if (now < orphan.open_until || !context_.state.owns(get_slot(inode_id))) continue;
     unlinked_space_ += orphan.space;
     // The chunks of a striped file may be on a set that is full.
-    if ((is_space_needed || orphan.is_striped) &&
+    if ((is_space_needed || orphan.is_striped || quota_gate_.needs_unlinked_space(orphan.project_id)) &&
         (uses_.is_complete(inode_id) || !is_enforced(SafetyRule::kKnowEveryOpener)))
       candidates.push_back(inode_id);
   }

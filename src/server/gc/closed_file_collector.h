@@ -11,6 +11,7 @@
 #include "server/gc/chunk_collector.h"
 #include "server/gc/file_use_log.h"
 #include "server/gc/garbage_collector.h"
+#include "server/projects/quota_gate.h"
 
 namespace shoal {
 
@@ -39,7 +40,8 @@ std::int64_t estimate_local_bytes(const SetState& state, const FileSpace& space)
 class ClosedFileCollector {
  public:
   ClosedFileCollector(LeaderContext& context, Transport& transport, const FileUseLog& uses,
-                      GarbageCollector& garbage_collector, ChunkCollector& chunk_collector);
+                      GarbageCollector& garbage_collector, ChunkCollector& chunk_collector,
+                      QuotaGate& quota_gate);
 
   void renew_handles(const pb::InodeList& inodes);
   void record_closed_files(const pb::HandlePoll& answer);
@@ -55,6 +57,7 @@ class ClosedFileCollector {
     MonotonicTime next_poll_time;
     FileSpace space;
     bool is_striped = false;
+    ProjectId project_id = kNoProject;
   };
   struct Poll {
     std::uint64_t session_id = 0;
@@ -78,6 +81,7 @@ class ClosedFileCollector {
   Transport& transport_;
   GarbageCollector& garbage_collector_;
   ChunkCollector& chunk_collector_;
+  QuotaGate& quota_gate_;
   const FileUseLog& uses_;
   absl::btree_map<InodeId, Orphan> orphans_;
   std::string cursor_ = make_key(Table::kOrphan);

@@ -47,6 +47,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
 constinit const Operation kExecuteOperation{
     .operation_case = pb::SetRequest::kExecute,
     .roles = kWriterRoles,
+    .needs_administrator = has_administrative_step,
     .squash_root = squash_root,
     .get_slot = get_request_slot,
     .needs_retry_id = true,

@@ -34,6 +34,7 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 constinit const Operation kPrepareOperation{
     .operation_case = pb::SetRequest::kPrepare,
     .roles = kWriterRoles,
+    .needs_administrator = has_administrative_step,
     .squash_root = squash_root,
     .get_slot = get_request_slot,
     .needs_retry_id = true,

@@ -5,6 +5,7 @@
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 #include "state/namespace/inodes.h"
+#include "state/projects/project_records.h"
 
 namespace shoal {
 namespace {
@@ -18,23 +19,28 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 // The permissions are lost, so only the first owner of the root directory gets access.
-Status create_lost_directory(SetState& state, InodeId directory_id) {
+Status create_lost_directory(SetState& state, InodeId directory_id, ProjectId project_id) {
   SHOAL_ASSIGN(const std::optional<pb::Inode> existing, find_inode(state, directory_id));
   if (existing || !state.owns(get_slot(directory_id))) return {};
   pb::NewInode directory;
   directory.set_mode(S_IFDIR | 0700);
   directory.set_uid(state.get_identity().options().root_uid());
   directory.set_gid(state.get_identity().options().root_gid());
-  pb::Inode inode = make_inode(state, directory_id, kRootInodeId, directory, state.get_clock());
+  pb::Inode inode = make_inode(state, directory_id, kRootInodeId, project_id, directory, state.get_clock());
   inode.mutable_attributes()->mutable_directory()->set_spread(pb::SPREAD_WIDE);
   put_inode(state, inode);
+  if (!is_project_root(inode.attributes())) return {};
+  pb::Project project;
+  project.set_project_id(project_id);
+  put_project(state, project);
   return {};
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
   SetState& state = context.state;
   const InodeId directory_id = request.repair_directory().directory_id();
-  if (request.repair_directory().removed_names().empty()) return create_lost_directory(state, directory_id);
+  if (request.repair_directory().removed_names().empty())
+    return create_lost_directory(state, directory_id, request.repair_directory().project_id());
   for (const std::string& name : request.repair_directory().removed_names()) {
     const EntryKeyParts parts{directory_id, hash_name(directory_id, name), name};
     if (state.owns(get_slot(parts.hash))) state.store.remove(make_entry_key(Table::kWideEntry, parts));

@@ -86,6 +86,8 @@ struct Operation {
   RoleSet roles = {};
   // True if a read-only client may send this request, although `roles` lacks it.
   bool (*is_read_only)(const pb::SetRequest&) = nullptr;
+  // True if only kAdministratorRoles may send this request, although `roles` has more.
+  bool (*needs_administrator)(const pb::SetRequest&) = nullptr;
   // Replaces or refuses user and group id 0 in a valid request of a root-squashed client.
   Status (*squash_root)(pb::SetRequest&) = nullptr;
 

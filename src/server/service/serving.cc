@@ -122,7 +122,8 @@ Task<Status> run_mutation(SetLeader& leader, LeaderCall& call, ProposeFunction p
 
   co_await propose(leader, call, urgency);
 
-  response.set_is_nearly_full(leader.context.log.get_space().usable_bytes < kMinSpaceForBuffering);
+  response.set_is_nearly_full(leader.context.log.get_space().usable_bytes < kMinSpaceForBuffering ||
+                              leader.quota_gate.is_nearly_full(response.outcome().attributes().project_id()));
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (leader.file_watches.finish_mutation(request, *response.mutable_outcome()))
     co_await leader.file_watches.notify_watchers(request, *response.mutable_outcome());

@@ -23,10 +23,11 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       move_announcer(transport),
       garbage_collector(context),
       chunk_collector(context, open_writes, pending_appends),
-      closed_files(context, transport, file_uses, garbage_collector, chunk_collector),
+      closed_files(context, transport, file_uses, garbage_collector, chunk_collector, quota_gate),
       file_watches(context, lease_log, connections, watches, write_leases),
       page_permits(context, connections, watches, open_writes),
-      proposer(context, gate, space_gate, leases, write_leases, short_leases, open_writes, page_permits),
+      proposer(context, gate, space_gate, quota_gate, leases, write_leases, short_leases, open_writes,
+               page_permits),
       page_leases(context, transport, proposer),
       clients(context, transport, leases, proxy, page_leases),
       widener(context, leases, short_leases),
@@ -54,6 +55,7 @@ void SetLeader::handle_applied_command() {
   watches.handle_applied_command();
   file_watches.handle_applied_command();
   directory_time_poller.handle_applied_command();
+  project_reporter.handle_applied_command();
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }

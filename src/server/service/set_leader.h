@@ -29,6 +29,8 @@
 #include "server/locks/lock_queues.h"
 #include "server/migration/full_replication.h"
 #include "server/migration/move_sender.h"
+#include "server/projects/project_home.h"
+#include "server/projects/project_reporter.h"
 #include "server/service/client_manager.h"
 #include "server/service/leader_context.h"
 #include "server/service/usage_reporter.h"
@@ -63,6 +65,9 @@ class SetLeader {
   WitnessLease witness_lease{context};
   SetId missing_set_id = 0;  // From the last SetIncarnation.
   RequestGate gate;
+  ProjectHome project_home{context};
+  ProjectReporter project_reporter{context};
+  QuotaGate quota_gate{context, project_reporter};
   FileUseLog file_uses;
   LeaseLog lease_log{context};
   WatchTable watches;

@@ -27,6 +27,10 @@ Status add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t beg
 // Removes every block whose bytes below the file size all lie in [begin, end).
 Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
 
+// Returns how many blocks add_blocks would add. It may overestimate that beyond kMaxChangedRangeCount ranges.
+Result<std::uint64_t> count_unmapped_blocks(SetState& state, const pb::Attributes& attributes,
+                                            std::uint64_t begin, std::uint64_t end);
+
 // Bounds the work of a following add_blocks or remove_blocks. If [begin, end) has too many ranges for one
 // command, merges some of them, saves `inode` and fails with kBlocked, on which the leader proposes again.
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end);

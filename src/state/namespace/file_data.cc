@@ -42,6 +42,7 @@ void apply_truncations(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, cons
   }
   clear_range(state, chunk_id, chunk, {visible_length, kChunkSize});
   chunk.set_data_epoch(std::max(chunk.data_epoch(), stripes.data_epoch()));
+  if (stripes.project_id() != kNoProject) chunk.set_project_id(stripes.project_id());
 }
 
 Result<std::uint64_t> get_slot_epoch(SetState& state, Slot slot, InodeId inode_id) {
@@ -283,7 +284,7 @@ Status resize_file(SetState& state, pb::Inode& inode, std::uint64_t size) {
 Status remove_file(SetState& state, pb::Inode inode) {
   const pb::Attributes& attributes = inode.attributes();
   clear_range(state, {attributes.inode_id(), 0}, *inode.mutable_first_chunk(), {0, kChunkSize});
-  state.store.remove(make_inode_key(attributes.inode_id()));
+  remove_inode(state, attributes);
   // More ranges than one command removes imply reserved chunks, whose removal takes the rest.
   if (attributes.block_map().other_block_count() != 0)
     SHOAL_TRY(remove_block_ranges(state, attributes.inode_id()));

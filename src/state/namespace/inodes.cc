@@ -93,7 +93,14 @@ Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id) {
   return *std::move(inode);
 }
 
+void remove_inode(SetState& state, const pb::Attributes& attributes) {
+  state.project_usage.record_inode_write(attributes, /*is_removal=*/true);
+  state.store.remove(make_inode_key(attributes.inode_id()));
+  if (is_project_root(attributes)) state.store.remove(make_key(Table::kProject, attributes.inode_id()));
+}
+
 void put_inode(SetState& state, const pb::Inode& inode) {
+  state.project_usage.record_inode_write(inode.attributes(), /*is_removal=*/false);
   put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
   state.lease_records.record_inode_change(inode.attributes().inode_id());
 }
@@ -106,12 +113,13 @@ Status update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb
   return {};
 }
 
-pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
+pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id, ProjectId project_id,
                      const pb::NewInode& new_inode, Timestamp timestamp) {
   pb::Inode inode;
   if (!new_inode.symlink_target().empty()) inode.set_symlink_target(new_inode.symlink_target());
   pb::Attributes& attributes = *inode.mutable_attributes();
   attributes.set_inode_id(inode_id);
+  attributes.set_project_id(new_inode.has_project() ? inode_id : project_id);
   attributes.set_mode(new_inode.mode());
   attributes.set_uid(new_inode.uid());
   attributes.set_gid(new_inode.gid());
@@ -140,7 +148,7 @@ void create_root_directory(SetState& state, bool counts_subdirectories) {
   root.set_counts_subdirectories(counts_subdirectories);
   root.set_uid(state.get_identity().options().root_uid());
   root.set_gid(state.get_identity().options().root_gid());
-  put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, root, state.get_clock()));
+  put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, kNoProject, root, state.get_clock()));
 }
 
 void update_change_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp) {

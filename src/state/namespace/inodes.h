@@ -20,11 +20,13 @@ Result<pb::Inode> get_directory(SetState& state, InodeId directory_id);
 // Fails with kStaleHandle if the inode is gone, or with the error of reading or writing its file type.
 Result<pb::Inode> get_regular_file(SetState& state, InodeId inode_id);
 void put_inode(SetState& state, const pb::Inode& inode);
+// Removes only the inode's record, and the Project record of a project's root.
+void remove_inode(SetState& state, const pb::Attributes& attributes);
 // Saves the inode as `update` leaves it. Has no effect if the inode does not exist.
 Status update_inode(SetState& state, InodeId inode_id, absl::FunctionRef<void(pb::Inode&)> update);
 
-// Returns an inode with one link. It is not saved.
-pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
+// Returns an inode with one link. It is not saved. `project_id` is that of the parent.
+pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id, ProjectId project_id,
                      const pb::NewInode& new_inode, Timestamp timestamp);
 void create_root_directory(SetState& state, bool counts_subdirectories);
 

@@ -116,6 +116,8 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kLeaseMark:
     case Table::kRemovedNarrowEntry:
     case Table::kNarrowEntry:
+    case Table::kProject:
+    case Table::kProjectUsage:
     case Table::kIntent:
     case Table::kTruncated:
       return 1;

@@ -31,8 +31,10 @@ enum class Table : char {
   kRemovedNarrowEntry = 'm',  // As kRemovedEntry, in the directory's home slot
   kNarrowEntry = 'n',         // directory id, name hash, name -> Entry
   kOrphan = 'o',              // timestamp of the last unlink, inode id -> empty
+  kProject = 'p',             // project id -> Project
   kRetry = 'r',               // session id, channel -> RetryRecord
   kIntent = 't',              // slot, transaction id, step index -> Intent
+  kProjectUsage = 'u',        // slot, project id, uid, gid -> ProjectUsage
   kWideEntry = 'w',           // directory id, name hash, name -> Entry
   kTruncated = 'x',  // inode id -> empty while its chunks need work, or a removed inode's StripeState
 
@@ -67,8 +69,10 @@ constexpr std::array kSlotTables = {Table::kBlob,
                                     Table::kRemovedNarrowEntry,
                                     Table::kNarrowEntry,
                                     Table::kOrphan,
+                                    Table::kProject,
                                     Table::kRetry,
                                     Table::kIntent,
+                                    Table::kProjectUsage,
                                     Table::kWideEntry,
                                     Table::kTruncated};
 

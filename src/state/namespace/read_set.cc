@@ -22,7 +22,7 @@ void ReadSet::add_step(const pb::Step& step) {
 
 void ReadSet::add_mirrored_tables() {
   for (const Table table : {Table::kIntent, Table::kDecision, Table::kLeaseMark, Table::kLeaseRecord,
-                            Table::kProxyClient, Table::kWidening})
+                            Table::kProxyClient, Table::kWidening, Table::kProjectUsage})
     add_prefix(make_key(table));
 }
 

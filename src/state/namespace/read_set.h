@@ -2,8 +2,8 @@
 // intents and leases block the request, and names the keys that can be fetched before the request runs.
 //
 // Invariant: the state machine reads no other key, except those of inodes that it creates or that entries of
-// the read set name. The storage engine also reads the keys of the blobs that the chunks of the read set
-// name.
+// the read set name. It also reads the usage rows of the inodes that it writes. The storage engine also reads
+// the keys of the blobs that the chunks of the read set name.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

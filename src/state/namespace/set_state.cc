@@ -45,6 +45,7 @@ Status SetState::load() {
   SHOAL_TRY(lease_records.load_proxy_clients());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
+  project_usage.clear_sums();
   return load_slot_records();
 }
 
@@ -53,6 +54,7 @@ Status SetState::load_slot_records() {
   SHOAL_TRY(transactions.load(owned_slots_));
   SHOAL_TRY(leases.load(owned_slots_));
   SHOAL_TRY(lease_records.load_slot_records(owned_slots_));
+  SHOAL_TRY(project_usage.select_slots(owned_slots_));
   widening_directories.clear();
   has_new_widenings = true;
   return scan_owned_records(

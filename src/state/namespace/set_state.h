@@ -18,6 +18,7 @@
 #include "state/namespace/slot_growth.h"
 #include "state/namespace/transaction_table.h"
 #include "state/namespace/witnessed_clocks.h"
+#include "state/projects/usage_table.h"
 
 namespace shoal {
 
@@ -79,6 +80,7 @@ class SetState {
   LeaseRecords lease_records{store};
   EvictedClients evicted_clients{store};
   WitnessedClocks witnessed_clocks{store};
+  UsageTable project_usage{store};
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;
 

@@ -7,7 +7,9 @@
 #include "state/namespace/file_data.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/leases.h"
+#include "state/namespace/records.h"
 #include "state/namespace/slot_balance.h"
+#include "state/projects/project_records.h"
 
 namespace shoal {
 namespace {
@@ -48,11 +50,24 @@ const pb::Entry& get_inserted_entry(const pb::Step::InsertEntry& step, const Ste
   return context.renamed_entry ? *context.renamed_entry : step.entry();
 }
 
+// `project_id` is that of the inode that gets the name. A project's root needs kNoProject.
+Status check_entry_project(SetState& state, const pb::EntryName& name, ProjectId project_id,
+                           StepContext& context) {
+  SHOAL_ASSIGN(const ProjectId directory_project_id, get_directory_project(state, name));
+  if (directory_project_id == project_id || !is_enforced(SafetyRule::kCheckEntryProject)) return {};
+  context.outcome.set_directory_project_id(directory_project_id);
+  return ErrorCode::kCrossProject;
+}
+
 Status check_insert_entry(SetState& state, const pb::Step::InsertEntry& step, StepContext& context) {
   const pb::Entry& inserted = get_inserted_entry(step, context);
   SHOAL_ASSIGN(const std::optional<pb::Entry> existing, examine_entry(state, step.name(), context));
   if (existing && !step.replace()) return ErrorCode::kExists;
   if (existing) SHOAL_TRY(verify_checked_inode(step, *existing));
+  if (!step.ignores_project()) {
+    SHOAL_TRY(check_entry_project(state, step.name(),
+                                  is_project_root(inserted) ? kNoProject : inserted.project_id(), context));
+  }
   if (context.renamed_entry && names_directory(inserted) &&
       context.renamed_from != step.name().directory_id()) {
     return ErrorCode::kNeedsTransaction;
@@ -61,6 +76,7 @@ Status check_insert_entry(SetState& state, const pb::Step::InsertEntry& step, St
   if (existing && names_directory(*existing) != names_directory(inserted)) {
     return names_directory(inserted) ? ErrorCode::kNotDirectory : ErrorCode::kIsDirectory;
   }
+  if (existing && is_project_root(*existing)) return ErrorCode::kBusy;
   return check_link_is_dropped(state, existing, step.replaced_inode_id(), context);
 }
 
@@ -71,6 +87,9 @@ Status check_remove_entry(SetState& state, const RemoveEntry& step, StepContext&
   if (step.purpose() == RemoveEntry::PURPOSE_RENAME) {
     if (step.removed_inode_id() != 0 && step.removed_inode_id() != entry->inode_id())
       return ErrorCode::kNeedsTransaction;
+    if (step.removed_inode_id() != 0 && step.project_id() != entry->project_id() &&
+        is_enforced(SafetyRule::kVerifyRenamedProject))
+      return ErrorCode::kNeedsTransaction;
     if (step.reports_renamed_directory() && names_directory(*entry))
       context.outcome.set_renamed_directory_id(entry->inode_id());
     context.renamed_entry = entry;
@@ -80,6 +99,7 @@ Status check_remove_entry(SetState& state, const RemoveEntry& step, StepContext&
   if (names_directory(*entry) != (step.purpose() == RemoveEntry::PURPOSE_REMOVE_DIRECTORY)) {
     return names_directory(*entry) ? ErrorCode::kIsDirectory : ErrorCode::kNotDirectory;
   }
+  if (is_project_root(*entry) && !step.removes_project()) return ErrorCode::kBusy;
   return check_link_is_dropped(state, entry, step.removed_inode_id(), context);
 }
 
@@ -104,7 +124,8 @@ Status check_link_step(SetState& state, const pb::Step& step, StepContext& conte
   return {};
 }
 
-void store_new_inode(SetState& state, pb::Inode& inode, std::uint32_t payload_size) {
+void store_new_inode(SetState& state, pb::Inode& inode, const pb::NewInode& new_inode,
+                     std::uint32_t payload_size) {
   const InodeId inode_id = inode.attributes().inode_id();
   if (payload_size != 0) {
     write_payload(state, {inode_id, 0}, *inode.mutable_first_chunk(), {0, payload_size});
@@ -112,17 +133,23 @@ void store_new_inode(SetState& state, pb::Inode& inode, std::uint32_t payload_si
   }
   put_inode(state, inode);
   record_inode_count_change(state, inode_id, is_directory(inode), 1);
+  if (!new_inode.has_project()) return;
+  pb::Project project = new_inode.project();
+  project.set_project_id(inode_id);
+  put_project(state, project);
 }
 
 Status create_entry(SetState& state, const pb::Step::CreateEntry& step, StepContext& context,
                     Timestamp timestamp) {
   const Slot slot = get_entry_slot(step.name());
-  pb::Inode inode =
-      make_inode(state, state.allocate_inode_id(slot), step.name().directory_id(), step.inode(), timestamp);
-  store_new_inode(state, inode, context.payload_size);
+  SHOAL_ASSIGN(const ProjectId project_id, get_directory_project(state, step.name()));
+  pb::Inode inode = make_inode(state, state.allocate_inode_id(slot), step.name().directory_id(), project_id,
+                               step.inode(), timestamp);
+  store_new_inode(state, inode, step.inode(), context.payload_size);
   pb::Entry entry;
   entry.set_inode_id(inode.attributes().inode_id());
   entry.set_file_type(step.inode().mode() & S_IFMT);
+  entry.set_project_id(inode.attributes().project_id());
   SHOAL_TRY(change_entry(state, step.name(),
                          {.next = std::move(entry), .created_count_difference = 1, .timestamp = timestamp}));
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
@@ -164,10 +191,15 @@ Status set_parent(SetState& state, const pb::Step::SetParent& step) {
   });
 }
 
-void remove_directory(SetState& state, InodeId directory_id) {
-  state.store.remove(make_inode_key(directory_id));
+Status remove_directory(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(pb::Inode directory,
+               get_record_or_default<pb::Inode>(state.store, make_inode_key(directory_id)));
+  // The change log of a move also numbers the removal of a missing inode.
+  directory.mutable_attributes()->set_inode_id(directory_id);
+  remove_inode(state, directory.attributes());
   state.widening_candidates.erase(directory_id);
   record_inode_count_change(state, directory_id, true, -1);
+  return {};
 }
 
 }  // namespace
@@ -184,7 +216,9 @@ Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
   switch (step.action_case()) {
     case pb::Step::kCreateEntry: {
       SHOAL_ASSIGN(const auto existing, examine_entry(state, step.create_entry().name(), context));
-      return existing ? ErrorCode::kExists : Status();
+      if (existing) return ErrorCode::kExists;
+      if (!step.create_entry().inode().has_project()) return {};
+      return check_entry_project(state, step.create_entry().name(), kNoProject, context);
     }
     case pb::Step::kInsertEntry:
       return check_insert_entry(state, step.insert_entry(), context);
@@ -219,13 +253,13 @@ Status apply_step(SetState& state, const pb::Step& step, StepContext& context, T
     case pb::Step::kCreateInode: {
       const pb::Step::CreateInode& create = step.create_inode();
       if (!S_ISDIR(create.inode().mode())) return {};
-      pb::Inode inode = make_inode(state, create.inode_id(), create.parent_id(), create.inode(), timestamp);
-      store_new_inode(state, inode, 0);
+      pb::Inode inode = make_inode(state, create.inode_id(), create.parent_id(), create.project_id(),
+                                   create.inode(), timestamp);
+      store_new_inode(state, inode, create.inode(), 0);
       break;
     }
     case pb::Step::kRemoveDirectory:
-      remove_directory(state, step.remove_directory());
-      break;
+      return remove_directory(state, step.remove_directory());
     case pb::Step::kAddLink:
       if (step.has_restored_link())
         return restore_link(state, step.add_link(), step.restored_link().unlinked_at(), timestamp);
@@ -243,8 +277,9 @@ Status apply_step(SetState& state, const pb::Step& step, StepContext& context, T
 
 void prepare_inode(SetState& state, pb::Step::CreateInode& step, StepContext& context) {
   step.set_inode_id(state.allocate_inode_id(step.slot() % kSlotCount));
-  pb::Inode inode = make_inode(state, step.inode_id(), step.parent_id(), step.inode(), state.get_clock());
-  if (!is_directory(inode)) store_new_inode(state, inode, context.payload_size);
+  pb::Inode inode = make_inode(state, step.inode_id(), step.parent_id(), step.project_id(), step.inode(),
+                               state.get_clock());
+  if (!is_directory(inode)) store_new_inode(state, inode, step.inode(), context.payload_size);
   *context.outcome.mutable_attributes() = std::move(*inode.mutable_attributes());
 }
 

@@ -106,6 +106,7 @@ void remove_finished_work_record(SetState& state, const pb::Attributes& attribut
 }  // namespace
 
 void add_reservation(pb::Attributes& attributes, Interval chunk_indexes) {
+  attributes.mutable_stripes()->set_project_id(attributes.project_id());
   add_interval(*attributes.mutable_stripes()->mutable_reserved_bounds(), chunk_indexes,
                kMaxReservedIntervalCount);
 }

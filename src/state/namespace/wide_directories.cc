@@ -80,11 +80,12 @@ Status remove_replaced_entries(SetState& state, const pb::InstallEntries& reques
   return {};
 }
 
-// Stored as three integers, or as the first if the others are 0.
+// Stored as four integers, as three without a project, or as the first if the others are 0.
 struct AttachmentRecord {
   Timestamp attached_at = 0;
   Timestamp leased_at = 0;
   std::uint64_t sole_writer_id = 0;
+  ProjectId project_id = kNoProject;
 };
 
 Result<AttachmentRecord> get_attachment(SetState& state, InodeId directory_id) {
@@ -94,13 +95,14 @@ Result<AttachmentRecord> get_attachment(SetState& state, InodeId directory_id) {
     const std::size_t offset = index * sizeof(std::uint64_t);
     return value && offset < value->size() ? read_big_endian<std::uint64_t>(*value, offset) : 0;
   };
-  return AttachmentRecord{read_field(0), read_field(1), read_field(2)};
+  return AttachmentRecord{read_field(0), read_field(1), read_field(2), read_field(3)};
 }
 
 void put_attachment(SetState& state, InodeId directory_id, const AttachmentRecord& record) {
   std::string value = encode_integer(record.attached_at);
-  if (record.leased_at != 0 || record.sole_writer_id != 0)
+  if (record.leased_at != 0 || record.sole_writer_id != 0 || record.project_id != kNoProject)
     value += encode_integer(record.leased_at) + encode_integer(record.sole_writer_id);
+  if (record.project_id != kNoProject) value += encode_integer(record.project_id);
   state.store.put(make_key(Table::kAttachment, directory_id), value);
 }
 
@@ -164,6 +166,7 @@ void put_wide_entries(SetState& state, const pb::InstallEntries& request, const 
     pb::Entry entry;
     entry.set_inode_id(named_entry.inode_id());
     entry.set_file_type(named_entry.file_type());
+    entry.set_project_id(named_entry.project_id());
     const EntryKeyParts parts{directory_id, hash_name(directory_id, named_entry.name()), named_entry.name()};
     if (!slots.contains(get_slot(parts.hash))) continue;
     put_record(state.store, make_entry_key(Table::kWideEntry, parts), entry);
@@ -175,7 +178,7 @@ void put_wide_entries(SetState& state, const pb::InstallEntries& request, const 
 
 Result<bool> is_attached(SetState& state, InodeId directory_id, std::uint64_t session_id) {
   SHOAL_ASSIGN(const AttachmentRecord record, get_attachment(state, directory_id));
-  const auto [attached_at, leased_at, sole_writer_id] = record;
+  const auto [attached_at, leased_at, sole_writer_id, project_id] = record;
   if (sole_writer_id != 0 && sole_writer_id != session_id && is_enforced(SafetyRule::kRestrictAttachment))
     return false;
   // After a revival, the home may no longer have the directory, or have it as a narrow one.
@@ -206,8 +209,13 @@ Status attach_directory(SetState& state, const pb::Attachment& attachment) {
   SHOAL_ASSIGN(const AttachmentRecord record, get_attachment(state, attachment.directory_id()));
   if (attachment.requested_at() < record.leased_at && is_enforced(SafetyRule::kFenceLeasedShare)) return {};
   put_attachment(state, attachment.directory_id(),
-                 {state.get_clock(), record.leased_at, attachment.sole_writer_id()});
+                 {state.get_clock(), record.leased_at, attachment.sole_writer_id(), attachment.project_id()});
   return {};
+}
+
+Result<ProjectId> get_attached_project(SetState& state, InodeId directory_id) {
+  SHOAL_ASSIGN(const AttachmentRecord record, get_attachment(state, directory_id));
+  return record.project_id;
 }
 
 Status lease_share(SetState& state, InodeId directory_id) {
@@ -288,6 +296,7 @@ Status export_entries(SetState& state, const pb::FetchDirectory& request, pb::Se
                            added.set_name(std::string(parse_entry_key(key).name));
                            added.set_inode_id(entry.inode_id());
                            added.set_file_type(entry.file_type());
+                           added.set_project_id(entry.project_id());
                            return true;
                          }));
   return status;

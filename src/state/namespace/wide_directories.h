@@ -23,6 +23,8 @@ namespace shoal {
 
 Result<bool> is_attached(SetState& state, InodeId directory_id, std::uint64_t session_id);
 Status attach_directory(SetState& state, const pb::Attachment& attachment);
+// Returns kNoProject if this set has no attachment, not even an expired one.
+Result<ProjectId> get_attached_project(SetState& state, InodeId directory_id);
 // Ends the attachment, and refuses those that were already requested. The set keeps its entries.
 Status lease_share(SetState& state, InodeId directory_id);
 // Returns this set's last change of the directory. Its timestamp is 0 if the set has no record of one.

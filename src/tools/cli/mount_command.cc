@@ -25,11 +25,17 @@ void add_mount_command(CLI::App& parent) {
       add_command(parent, "mount", "Mount the file system. Returns when it is mounted; umount ends it",
                   {"shoal mount --config cluster/client.toml /mnt/shoal",
                    "shoal mount --config cluster/client.toml --foreground --read-only /mnt/shoal",
+                   "shoal mount --config cluster/client.toml --project /genomes /mnt/genomes",
                    "shoal mount -o config=/etc/shoal/client.toml,allow_other,noexec /mnt/shoal"},
                   [arguments] { return run_mount_command(*arguments); });
   MountOptions& options = arguments->options;
   command.add_option("MOUNTPOINT", options.mount_point, "An existing directory")->required()->default_str("");
   command.add_option("--config", options.config_path, "The cluster's client.toml")->default_str("");
+  command
+      .add_option(
+          "--project", options.project_path,
+          "Show only the project at this path from the root of the volume. It is no security boundary")
+      ->type_name("PATH");
   command.add_flag("-f,--foreground", options.is_foreground, "Run until unmounted, and log to stderr");
   command.add_option("--log-file", options.log_path, "Append the log to this file instead of syslog")
       ->default_str("");

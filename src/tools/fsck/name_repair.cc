@@ -37,6 +37,14 @@ pb::Step make_set_parent(InodeId directory_id, InodeId parent_id) {
   return step;
 }
 
+// `inode` has the attributes that the transaction has locked.
+pb::Step make_repaired_entry(pb::EntryName name, const pb::Attributes& inode) {
+  pb::Step step =
+      make_insert_entry(std::move(name), inode.inode_id(), inode.mode() & S_IFMT, inode.project_id());
+  step.mutable_insert_entry()->set_ignores_project(true);
+  return step;
+}
+
 pb::Step make_checked_removal(pb::EntryName name, InodeId inode_id) {
   pb::Step step = make_remove_entry(std::move(name), pb::Step::RemoveEntry::PURPOSE_RENAME);
   step.mutable_remove_entry()->set_checked_inode_id(inode_id);
@@ -143,11 +151,34 @@ class NameRepair {
       if (reply.response.inode().attributes().directory().spread() != pb::SPREAD_NARROW) co_return {};
       co_return co_await remove_wide_entries(directory_id);
     }
+    SHOAL_CO_ASSIGN(const ProjectId project_id, co_await find_project_of_entries(directory_id));
     request.mutable_repair_directory()->set_directory_id(directory_id);
+    request.mutable_repair_directory()->set_project_id(project_id);
     const SlotSet home_slots(Interval{get_slot(directory_id), get_slot(directory_id) + 1});
     SHOAL_CO_TRY(co_await session_.router.call_owners(home_slots, request));
     record_repair(fmt::format("created the lost wide directory {}", directory_id));
     co_return {};
+  }
+
+  // Returns the project of a wide directory, as one of its entries states it.
+  Task<Result<ProjectId>> find_project_of_entries(InodeId directory_id) {
+    const std::string prefix = make_key(Table::kWideEntry, directory_id);
+    pb::SetRequest scan;
+    scan.mutable_scan_records()->set_end(get_prefix_end(prefix));
+    scan.mutable_scan_records()->set_limit(kMaxRemovedEntryCount);
+    for (const SetId set_id : session_.layout.list_current_sets()) {
+      scan.mutable_scan_records()->set_begin(prefix);
+      while (!scan.scan_records().begin().empty()) {
+        const SetReply page = co_await session_.router.call_set(set_id, scan);
+        SHOAL_CO_TRY(page.get_status());
+        for (const pb::Record& record : page.response.records()) {
+          if (pb::Entry entry; entry.ParseFromString(record.value()))
+            co_return is_project_root(entry) ? kNoProject : entry.project_id();
+        }
+        scan.mutable_scan_records()->set_begin(page.response.next_key());
+      }
+    }
+    co_return kNoProject;
   }
 
   Task<Status> remove_wide_entries(InodeId directory_id) {
@@ -270,9 +301,10 @@ class NameRepair {
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(inode.inode_id));
       SHOAL_CO_TRY(co_await advance_change_time(transaction, inode));
+      const pb::Attributes attributes = transaction.get_outcome().attributes();
       for (const Location& location : locations) {
         SHOAL_CO_TRY(co_await transaction.prepare(
-            make_insert_entry(session_.make_entry_name(location), inode.inode_id, inode.file_type)));
+            make_repaired_entry(session_.make_entry_name(location), attributes)));
       }
       co_return co_await transaction.commit({});
     };
@@ -326,6 +358,7 @@ class NameRepair {
       transaction.set_decision_slot(get_slot(inode.inode_id));
       SHOAL_CO_TRY(co_await lock_unchanged_inode(transaction,
                                                  make_set_parent(inode.inode_id, kept.directory_id), inode));
+      const pb::Attributes attributes = transaction.get_outcome().attributes();
       // Neither a move nor another repair need advance the change time. From here on, the lock excludes both.
       if (!inode.names.empty()) {
         SHOAL_CO_ASSIGN(const pb::Outcome outcome, co_await fetch_entry(session_, kept));
@@ -334,7 +367,7 @@ class NameRepair {
       for (const Location& location : locations) {
         if (location == kept && !inode.names.empty()) continue;
         const pb::EntryName name = session_.make_entry_name(location);
-        pb::Step step = location == kept ? make_insert_entry(name, inode.inode_id, S_IFDIR)
+        pb::Step step = location == kept ? make_repaired_entry(name, attributes)
                                          : make_checked_removal(name, inode.inode_id);
         SHOAL_CO_TRY(co_await transaction.prepare(std::move(step)));
       }
@@ -374,11 +407,12 @@ class NameRepair {
     const auto plan = [&](Transaction& transaction) -> Task<Status> {
       transaction.set_decision_slot(get_slot(directory_id));
       SHOAL_CO_TRY(co_await transaction.prepare(make_set_parent(directory_id, destination.directory_id)));
+      const pb::Attributes attributes = transaction.get_outcome().attributes();
       SHOAL_CO_TRY(co_await lock_cycle(transaction, directory_id, source.directory_id));
       SHOAL_CO_TRY(
           co_await transaction.prepare(make_checked_removal(session_.make_entry_name(source), directory_id)));
       SHOAL_CO_TRY(co_await transaction.prepare(
-          make_insert_entry(session_.make_entry_name(destination), directory_id, S_IFDIR)));
+          make_repaired_entry(session_.make_entry_name(destination), attributes)));
       co_return co_await transaction.commit({});
     };
     SHOAL_CO_TRY(co_await Transaction::run(session_, plan));

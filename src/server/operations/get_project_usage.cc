@@ -1,0 +1,66 @@
+// Returns the usage of projects in this set's slots, from memory.
+#include "server/admission/field_validation.h"
+#include "server/service/operation_list.h"
+#include "server/service/serving.h"
+#include "state/projects/project_records.h"
+
+namespace shoal {
+namespace {
+
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
+  return validate_slot_list(request.get_project_usage().home_slots());
+}
+
+void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
+  if (request.get_project_usage().lists_projects()) reads.add_prefix(make_key(Table::kProject));
+}
+
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  const pb::GetProjectUsage& query = request.get_project_usage();
+  const SlotSet home_slots(query.home_slots());
+  const auto is_selected = [&](ProjectId project_id) {
+    return home_slots.contains(get_slot(project_id)) &&
+           (query.project_id() == kNoProject || query.project_id() == project_id);
+  };
+  pb::ProjectUsageReport& report = *context.response.mutable_project_usage();
+  report = make_empty_report(context.state);
+  for (const auto& [project_id, sums] : context.state.project_usage.get_sums()) {
+    if (!is_selected(project_id) || sums.by_owner.empty()) continue;
+    if (!query.is_by_owner()) {
+      add_report_row(report, project_id, sums.total);
+      continue;
+    }
+    for (const auto& [owner, usage] : sums.by_owner) {
+      pb::ProjectUsageRow& row = add_report_row(report, project_id, usage);
+      row.set_uid(owner.first);
+      row.set_gid(owner.second);
+    }
+  }
+  if (!query.lists_projects()) return {};
+  *report.mutable_slots() = context.state.get_owned_slots().to_slot_list();
+  SHOAL_ASSIGN(std::vector<pb::Project> projects, list_projects(context.state));
+  for (pb::Project& project : projects) {
+    if (is_selected(project.project_id())) *report.add_projects() = std::move(project);
+  }
+  return {};
+}
+
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  const pb::GetProjectUsage& query = call.request.get_project_usage();
+  if (query.expires_statuses()) leader.project_reporter.expire_status(query.project_id());
+  return serve_read(leader, call);
+}
+
+}  // namespace
+
+constinit const Operation kGetProjectUsageOperation{
+    .operation_case = pb::SetRequest::kGetProjectUsage,
+    .roles = kAdministratorRoles,
+    .slot_scope = SlotScope::kSet,
+    .validate = validate_fields,
+    .add_reads = add_reads,
+    .read = read_state,
+    .serve = serve_request,
+};
+
+}  // namespace shoal
