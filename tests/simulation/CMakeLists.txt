@@ -103,6 +103,14 @@ add_rule_test(RecallPagePermits loads-beside-writes "a load gave")
 add_rule_test(RecallInheritedPagePermits loads-beside-writes "a load gave")
 add_rule_test(RefusePermitDuringOpenWrite loads-beside-writes "a load gave")
 
+add_rule_test(CheckEntryProject project-boundary "across projects: expected")
+add_rule_test(VerifyRenamedProject project-boundary "a rename with a hint across projects: expected")
+add_rule_test(RecountMovedUsage project-usage-under-faults "the sets count")
+add_rule_test(CountOtherSetsUsage quota-overshoot "exceeds its quota")
+add_rule_test(ExpireProjectStatus quota-without-home "exceeds its quota")
+add_test(NAME Simulation.project-usage-under-faults
+         COMMAND shoal_simulate --scenario project-usage-under-faults --seeds 6..40)
+
 set(outdated "a reader saw an outdated mode")
 add_rule_test(ConfirmOwnerLeadership deposed-owner "${outdated}")
 add_rule_test(ConfirmProxyLeadership deposed-proxy "${outdated}")

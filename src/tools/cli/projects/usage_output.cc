@@ -64,7 +64,8 @@ Json describe_project_usage(const pb::Project& project, const UsageByOwner& usag
   description.update(describe_usage(total));
   if (grouping == "project") return description;
   std::vector<std::pair<std::uint32_t, pb::ProjectUsage>> owners(usages.begin(), usages.end());
-  std::ranges::stable_sort(owners, std::greater(), [](const auto& owner) { return owner.second.bytes(); });
+  std::ranges::sort(owners, {},
+                    [](const auto& owner) { return std::pair(-owner.second.bytes(), owner.first); });
   Json& list = description[grouping + "s"] = Json::array();
   for (const auto& [id, usage] : owners) {
     list.push_back({{"id", id}, {"name", escape_name(get_owner_name(id, grouping == "group"))}});
