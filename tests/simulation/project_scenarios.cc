@@ -21,9 +21,10 @@ using UsageMap =
 
 class ProjectTestBed {
  public:
-  ProjectTestBed(Simulation& scenario_simulation, const ClusterOptions& options)
+  ProjectTestBed(Simulation& scenario_simulation, const ClusterOptions& options,
+                 const WorkloadOptions& workload = kNoWorkers)
       : simulation(scenario_simulation),
-        test_bed(simulation, options, kNoWorkers),
+        test_bed(simulation, options, workload),
         parent_id(test_bed.create_unrecorded_directory()) {
     connect_administrator();
   }
@@ -266,7 +267,9 @@ Task<Status> run_random_change(Client& client, simulator::Random& random,
 
 void run_usage_under_faults(Simulation& simulation) {
   simulator::Random& random = simulation.get_random();
-  ProjectTestBed bed(simulation, ClusterOptions::generate(random));
+  // Some faults need a client of the workload.
+  ProjectTestBed bed(simulation, ClusterOptions::generate(random),
+                     {.namespace_client_count = 1, .publish_client_count = 0});
   pb::Project limited;
   limited.set_max_bytes(random.generate_between(10, 200) * kBlockSize);
   std::vector<InodeId> directory_ids{bed.create_project(), bed.create_project(limited), bed.create_project()};
