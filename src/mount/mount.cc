@@ -121,6 +121,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
                          options.config_path.string(), status.error().to_string());
   }
   if (options.project_path) SHOAL_CO_TRY(co_await client.select_project(*options.project_path));
+  kernel.set_root_inode_number(client.get_root_id());
   client.describe_process(options.mount_point.string());
   client.enable_short_leases();
   client.get_content_cache().get_store().set_capacity(

@@ -39,6 +39,7 @@ class KernelCaller {
   // Call it first. `descriptor` is a FUSE device of the mount. The watchdog passes no `mount_point`.
   Status attach_device(int descriptor, std::filesystem::path mount_point);
   void set_held_directory_path(const std::filesystem::path& path) { mount_point_.held_directory_path = path; }
+  void set_root_inode_number(ino_t number) { mount_point_.root_inode_number = number; }
   void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
   [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }

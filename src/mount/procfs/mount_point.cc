@@ -15,12 +15,13 @@ namespace {
 
 constexpr const char* kMountTablePath = "/proc/self/mountinfo";
 
-FileDescriptor open_if_root(const std::filesystem::path& directory_path, dev_t device) {
-  constexpr ino_t kRootInodeNumber = 1;
+FileDescriptor open_if_root(const std::filesystem::path& directory_path, const MountPoint& mount_point) {
   FileDescriptor directory(::open(directory_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
   // The kernel reports the inode number 0 until the root's first GETATTR.
   const auto [found_device, inode_number] = get_file_id(directory.get(), "");
-  if (found_device != device || inode_number > kRootInodeNumber) return {};
+  if (found_device != mount_point.device ||
+      (inode_number > 1 && inode_number != mount_point.root_inode_number))
+    return {};
   return directory;
 }
 
@@ -76,10 +77,10 @@ std::map<int, MountRecord> read_mount_table() {
 FileDescriptor open_mount_table() { return FileDescriptor(::open(kMountTablePath, O_RDONLY | O_CLOEXEC)); }
 
 FileDescriptor open_mount_root(const MountPoint& mount_point) {
-  if (FileDescriptor root = open_if_root(mount_point.initial_path, mount_point.device)) return root;
+  if (FileDescriptor root = open_if_root(mount_point.initial_path, mount_point)) return root;
   for (const auto& [mount_id, mount] : read_mount_table()) {
     if (mount.device != mount_point.device || mount.root != "/") continue;
-    if (FileDescriptor root = open_if_root(mount.mount_point, mount.device)) return root;
+    if (FileDescriptor root = open_if_root(mount.mount_point, mount_point)) return root;
   }
   errno = ENODEV;
   return {};

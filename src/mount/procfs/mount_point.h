@@ -18,6 +18,7 @@ namespace shoal {
 struct MountPoint {
   std::filesystem::path initial_path;
   dev_t device = 0;
+  ino_t root_inode_number = 1;
   // In /proc, for the descriptor that the sync barrier has held last. See open_held_directory.
   std::filesystem::path held_directory_path = {};
 };
