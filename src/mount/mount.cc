@@ -124,7 +124,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   kernel.set_root_inode_number(client.get_root_id());
   client.describe_process(options.mount_point.string());
   client.enable_short_leases();
-  client.get_content_cache().get_store().set_capacity(
+  client.get_content_cache().set_capacity_with_prefaulting(
       options.read_cache_size.value_or(read_memory_limit() / 4));
   TaskScope presence;
   presence.spawn(client.announce_presence());

@@ -51,7 +51,7 @@ ClientConnection TestBed::connect_client(const std::string& name, Duration reque
 
 std::unique_ptr<ClientConnection> TestBed::connect_own_client(const std::string& name) {
   auto connection = std::make_unique<ClientConnection>(connect_client(name));
-  connection->client.get_content_cache().get_store().set_capacity(0);
+  connection->client.get_content_cache().set_capacity(0);
   return connection;
 }
 

@@ -165,7 +165,9 @@ void ContentStore::open_segment() {
   // If it fails, as for locked memory, the segment stays until its eviction.
   if (open_segment_) ::madvise((*open_segment_)->memory.get(), kSegmentSize, MADV_FREE);
   const bool is_first = probation_.empty() && protected_.empty();
-  open_segment_ = probation_.insert(probation_.end(), {.memory = allocate_huge_pages(kSegmentSize)});
+  std::shared_ptr<char[]> memory =
+      prefaulter_ && !is_first ? prefaulter_->take_segment() : allocate_huge_pages(kSegmentSize);
+  open_segment_ = probation_.insert(probation_.end(), {.memory = std::move(memory)});
   // A session that reads a few small files must not pay for a huge page.
   if (is_first) ::madvise((*open_segment_)->memory.get(), kSegmentSize, MADV_NOHUGEPAGE);
 }

@@ -15,6 +15,7 @@
 
 #include "base/common/bulk_memory.h"
 #include "base/common/generation_cache.h"
+#include "client/cache/segment_prefaulter.h"
 #include "protocol/placement.h"
 #include "protocol/stripes.h"
 
@@ -50,6 +51,8 @@ class ContentStore {
 
   // `capacity` bounds get_size. Nothing is stored if it is less than two segments.
   void set_capacity(std::uint64_t capacity);
+  // Starts a thread, so a simulation must not call it.
+  void enable_prefaulting() { prefaulter_ = std::make_unique<SegmentPrefaulter>(); }
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
   // Returns the part of the capacity that no scan evicts.
   [[nodiscard]] std::uint64_t get_protected_capacity() const { return capacity_ / 4 * 3; }
@@ -110,6 +113,7 @@ class ContentStore {
   std::size_t key_count_ = 0;                     // Of all segments.
   GenerationCache<Key, bool> evicted_chunks_{0};  // The ghost queue. Its keys have a chunk index.
   Statistics statistics_;
+  std::unique_ptr<SegmentPrefaulter> prefaulter_;
 };
 
 }  // namespace shoal

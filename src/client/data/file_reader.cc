@@ -14,8 +14,9 @@ constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
 constexpr std::uint64_t kMinReadAheadLength = 16 * kKiB;
 // Validating a smaller file costs as much as reading it, so it is cached only once it is read repeatedly.
 constexpr std::uint64_t kMaxSmallFileSize = 32 * kKiB;
-// After this many misses, or more in a large file, a random read loads its whole chunk.
+// After this many misses, or more in a large file, a random read loads whole chunks.
 constexpr std::uint64_t kMinDenseMissCount = 32;
+constexpr ChunkIndex kDenseChunkCount = 4;
 // A request costs about as much as the transfer of this length.
 constexpr std::uint64_t kRequestCostLength = 128 * kKiB;
 
@@ -140,10 +141,14 @@ Task<Result<Bytes>> FileReader::read_piece(const pb::Attributes& attributes, Chu
   }
   bool is_shared = true;
   if (!load) {
-    const ChunkRange load_range = choose_load_range(attributes, range, strategy);
+    const bool is_dense = !(strategy == Strategy::kSequential && is_stream()) && count_miss(attributes);
+    const ChunkRange load_range = is_dense ? get_chunk_range(range.index, 0, attributes.size())
+                                           : choose_load_range(attributes.size(), range, strategy);
     load = cache.find_load(version, range, load_range.get_file_end());
     is_shared = load != nullptr;
-    if (!is_shared) load = start_load(attributes, load_range);
+    if (!is_shared) load = start_load(attributes, load_range, strategy == Strategy::kSequential);
+    if (is_dense)
+      prefetch_chunks(attributes, {range.index + 1, range.index + kDenseChunkCount}, /*is_stream=*/false);
   }
   while (!load->content) co_await load->finished.wait();
   // The deadline of an earlier request is not that of this read.
@@ -173,30 +178,29 @@ void FileReader::store_first_chunk(const pb::Attributes& attributes, std::uint64
   session_.content.get_store().record_read(version, offset, content.size());
 }
 
-ChunkRange FileReader::choose_load_range(const pb::Attributes& attributes, ChunkRange range,
-                                         Strategy strategy) {
+bool FileReader::count_miss(const pb::Attributes& attributes) {
   ContentCache& cache = session_.content;
-  const std::uint64_t file_size = attributes.size();
-  if (strategy == Strategy::kSequential && is_stream())
-    return get_chunk_range(range.index, range.get_file_offset(), file_size);
   // The next change discards the chunks, so a changing file's misses must first have cost as much as all of
   // them.
   const std::uint64_t length_per_miss = cache.is_changing(inode_id_) ? kRequestCostLength : 2 * kChunkSize;
-  const bool is_dense = cache.count_miss(get_content_version(attributes)) >
-                            std::max(kMinDenseMissCount, file_size / length_per_miss) &&
-                        file_size <= cache.get_store().get_protected_capacity();
-  if (is_dense || (strategy == Strategy::kRepeated && file_size <= kChunkSize))
-    return get_chunk_range(range.index, 0, file_size);
+  return cache.count_miss(get_content_version(attributes)) >
+             std::max(kMinDenseMissCount, attributes.size() / length_per_miss) &&
+         attributes.size() <= cache.get_store().get_protected_capacity();
+}
+
+ChunkRange FileReader::choose_load_range(std::uint64_t file_size, ChunkRange range, Strategy strategy) const {
+  if (strategy == Strategy::kRepeated && file_size <= kChunkSize) return get_chunk_range(0, 0, file_size);
   if (strategy != Strategy::kSequential) return range;
-  const std::uint64_t end = range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength);
+  const std::uint64_t end =
+      is_stream() ? file_size : range.get_file_end() + std::max(sequential_length_ / 2, kMinReadAheadLength);
   return get_chunk_range(range.index, range.get_file_offset(), std::min(file_size, end));
 }
 
-std::shared_ptr<ContentCache::Load> FileReader::start_load(const pb::Attributes& attributes,
-                                                           ChunkRange range) {
+std::shared_ptr<ContentCache::Load> FileReader::start_load(const pb::Attributes& attributes, ChunkRange range,
+                                                           bool is_stream) {
   // The rest of a longer stream would only evict its start.
   const bool is_stored = sequential_length_ <= session_.content.get_store().get_protected_capacity();
-  return session_.content.start_load(get_content_version(attributes), range, is_stored,
+  return session_.content.start_load(get_content_version(attributes), range, {is_stored, is_stream},
                                      read_chunk_range(session_, attributes, range));
 }
 
@@ -206,15 +210,20 @@ void FileReader::read_ahead(const pb::Attributes& attributes, std::uint64_t end)
   const std::uint64_t max_length = session_.content.claim_read_ahead(read_ahead_period_);
   const std::uint64_t window_end =
       std::min(attributes.size(), end + std::min(sequential_length_ * kReadAheadGrowth, max_length));
-  const ContentVersion version = get_content_version(attributes);
   const Interval window{get_chunk_index(end - 1) + 1, get_chunk_index(window_end - 1) + 1};
   // Most small reads leave the window as it is.
-  if (std::exchange(read_ahead_window_, window) == window) return;
-  for (ChunkIndex index = window.begin; index < window.end; ++index) {
+  if (std::exchange(read_ahead_window_, window) != window)
+    prefetch_chunks(attributes, window, /*is_stream=*/true);
+}
+
+void FileReader::prefetch_chunks(const pb::Attributes& attributes, Interval indexes, bool is_stream) {
+  const ContentVersion version = get_content_version(attributes);
+  for (ChunkIndex index = indexes.begin; index < indexes.end && get_chunk_start(index) < attributes.size();
+       ++index) {
     const ChunkRange range = get_chunk_range(index, 0, attributes.size());
     if (!session_.content.get_store().contains_range(version, range.get_file_offset(), range.get_length()) &&
         !session_.content.find_load(version, range, range.get_file_end()))
-      start_load(attributes, range);
+      start_load(attributes, range, is_stream);
   }
 }
 

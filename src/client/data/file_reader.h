@@ -34,9 +34,14 @@ class FileReader {
   // True if one request should read both the attributes and the first chunk's content.
   bool skips_first_chunk_lookup(Strategy strategy);
   void store_first_chunk(const pb::Attributes& attributes, std::uint64_t offset, const Bytes& content);
-  // Returns the range to load for a miss of `range`.
-  ChunkRange choose_load_range(const pb::Attributes& attributes, ChunkRange range, Strategy strategy);
-  std::shared_ptr<ContentCache::Load> start_load(const pb::Attributes& attributes, ChunkRange range);
+  // Returns true once the misses of this version justify loading whole chunks.
+  bool count_miss(const pb::Attributes& attributes);
+  // Returns the range to load for any other miss of `range`.
+  [[nodiscard]] ChunkRange choose_load_range(std::uint64_t file_size, ChunkRange range,
+                                             Strategy strategy) const;
+  std::shared_ptr<ContentCache::Load> start_load(const pb::Attributes& attributes, ChunkRange range,
+                                                 bool is_stream);
+  void prefetch_chunks(const pb::Attributes& attributes, Interval indexes, bool is_stream);
   // True if the sequential reads began at the start of the file, or have continued for long.
   [[nodiscard]] bool is_stream() const;
   void read_ahead(const pb::Attributes& attributes, std::uint64_t end);
