@@ -117,6 +117,22 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} starts elections repeatedly'
           description: 'Check the network and the load of the members of its group.'
+  - name: shoalfs-projects
+    rules:
+      - alert: ShoalProjectBytesNearQuota
+        expr: max by (job, path, project_id) (shoal_project_used_bytes / shoal_project_max_bytes) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Project {{ $labels.path }} has used {{ $value | humanizePercentage }} of its quota of bytes'
+          description: 'At 100%, writes fail with EDQUOT. See `shoal project usage --by user`; delete files or raise the quota.'
+      - alert: ShoalProjectFilesNearQuota
+        expr: max by (job, path, project_id) (shoal_project_used_files / shoal_project_max_files) > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Project {{ $labels.path }} has used {{ $value | humanizePercentage }} of its quota of files'
+          description: 'At 100%, creations fail with EDQUOT. See `shoal project usage --by user`; delete files or raise the quota.'
   - name: shoalfs-mounts
     rules:
       - alert: ShoalMountErrors

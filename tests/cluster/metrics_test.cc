@@ -85,8 +85,32 @@ TEST_F(NodeMetricsTest, ReportRequestsReplicationAndCapacity) {
   EXPECT_GT(samples.at("shoal_disk_capacity_bytes"), samples.at("shoal_cluster_capacity_bytes"));
 }
 
+TEST_F(NodeMetricsTest, ReportTheUsageAndQuotaOfProjects) {
+  const nlohmann::json project =
+      cluster_.query_admin({"project", "create", "/project", "--max-bytes", "1MiB"});
+  ASSERT_THAT(TestClient(cluster_).publish_files("project", {{"first", 1}, {"second", 5000}}), IsOk());
+  const std::string labels = fmt::format(R"({{path="/project",project_id="{}"}})", project.at("id").dump());
+  MetricSamples samples;
+  ASSERT_TRUE(cluster_.wait_for_status([&](const nlohmann::json& /*status*/) {
+    samples = sum_samples();
+    return samples["shoal_project_used_bytes" + labels] == 3 * 4096;
+  }));
+  EXPECT_EQ(samples.at("shoal_project_used_files" + labels), 3);
+  EXPECT_EQ(samples.at("shoal_project_usage_is_complete" + labels), 1);
+  EXPECT_EQ(samples.at("shoal_project_max_bytes" + labels), kMiB);
+  EXPECT_FALSE(samples.contains("shoal_project_max_files" + labels));
+  double owner_bytes = 0;
+  for (const auto& [name, value] : samples) {
+    if (name.starts_with("shoal_project_owner_bytes{")) owner_bytes += value;
+  }
+  EXPECT_EQ(owner_bytes, 3 * 4096);
+}
+
 TEST_F(NodeMetricsTest, IncludeEveryMetricOfTheAlertRulesAndTheDashboard) {
   ASSERT_THAT(TestClient(cluster_).publish_files("results", make_file_sizes("file", 1)), IsOk());
+  ASSERT_THAT(
+      cluster_.run_admin({"project", "create", "/project", "--max-bytes", "1MiB", "--max-files", "9"}),
+      Succeeds());
   MetricSamples samples;
   ASSERT_TRUE(cluster_.wait_for_status([&](const nlohmann::json& /*status*/) {
     samples = sum_samples();

@@ -27,14 +27,11 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   for (const auto& [project_id, sums] : context.state.project_usage.get_sums()) {
     if (!is_selected(project_id) || sums.by_owner.empty()) continue;
     if (!query.is_by_owner()) {
-      add_report_row(report, project_id, sums.total);
+      *report.add_rows() = make_usage_row(project_id, sums.total);
       continue;
     }
-    for (const auto& [owner, usage] : sums.by_owner) {
-      pb::ProjectUsageRow& row = add_report_row(report, project_id, usage);
-      row.set_uid(owner.first);
-      row.set_gid(owner.second);
-    }
+    for (const auto& [owner, usage] : sums.by_owner)
+      *report.add_rows() = make_usage_row(project_id, usage, owner);
   }
   if (!query.lists_projects()) return {};
   *report.mutable_slots() = context.state.get_owned_slots().to_slot_list();

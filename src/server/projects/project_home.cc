@@ -1,5 +1,6 @@
 #include "server/projects/project_home.h"
 
+#include "server/projects/project_reporter.h"
 #include "state/projects/project_records.h"
 
 namespace shoal {
@@ -97,6 +98,24 @@ Result<pb::ProjectStatus> ProjectHome::get_status(ProjectId project_id, SetId ex
   SHOAL_ASSIGN(std::optional<pb::Project> project, find_project(context_.state, project_id));
   if (project) *status.mutable_project() = *std::move(project);
   return status;
+}
+
+ProjectStatistics ProjectHome::collect_statistics() {
+  ProjectStatistics statistics;
+  for (const auto& [project_id, sums] : context_.state.project_usage.get_sums()) {
+    for (const auto& [owner, usage] : sums.by_owner)
+      statistics.owner_rows.push_back(make_usage_row(project_id, usage, owner));
+  }
+  const Result<std::vector<pb::Project>> projects = list_projects(context_.state);
+  if (!projects || projects->empty()) return statistics;
+  Duration max_age = kMaxShareAge;
+  for (const pb::Project& project : *projects) {
+    pb::ProjectStatus& status = statistics.statuses.emplace_back(sum_shares(project.project_id(), kNoSet));
+    *status.mutable_project() = project;
+    if (status.slot_count() != kSlotCount) max_age = kInconsistentShareAge;
+  }
+  tasks_.spawn(poll_sets(max_age));
+  return statistics;
 }
 
 }  // namespace shoal

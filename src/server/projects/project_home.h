@@ -5,6 +5,7 @@
 // and the sets are polled again.
 #pragma once
 
+#include "server/projects/project_statistics.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
@@ -19,6 +20,8 @@ class ProjectHome {
   Task<> poll_sets(Duration max_age);
   // Requires that this set owns the home. The usage omits the share of `excluded_set_id`.
   Result<pb::ProjectStatus> get_status(ProjectId project_id, SetId excluded_set_id = kNoSet);
+  // Does not wait. It starts a poll for the next call, if one is due.
+  ProjectStatistics collect_statistics();
 
  private:
   struct Share {

@@ -12,9 +12,11 @@ pb::ProjectUsageReport make_empty_report(const SetState& state) {
   return report;
 }
 
-pb::ProjectUsageRow& add_report_row(pb::ProjectUsageReport& report, ProjectId project_id,
-                                    const pb::ProjectUsage& usage) {
-  pb::ProjectUsageRow& row = *report.add_rows();
+pb::ProjectUsageRow make_usage_row(ProjectId project_id, const pb::ProjectUsage& usage,
+                                   std::pair<std::uint32_t, std::uint32_t> owner) {
+  pb::ProjectUsageRow row;
+  row.set_uid(owner.first);
+  row.set_gid(owner.second);
   row.set_project_id(project_id);
   *row.mutable_usage() = usage;
   return row;
@@ -75,9 +77,8 @@ Task<> ProjectReporter::run_reports() {
       }
       auto& rows = batches[{context_.router.find_owner(get_slot(project_id)), project.needs_current_usage}];
       if (std::cmp_equal(rows.size(), kMaxBatchItemCount)) return false;
-      pb::ProjectUsageRow& row = rows.emplace(get_slot(project_id), pb::ProjectUsageRow())->second;
-      row.set_project_id(project_id);
-      *row.mutable_usage() = context_.state.project_usage.get_total(project_id);
+      rows.emplace(get_slot(project_id),
+                   make_usage_row(project_id, context_.state.project_usage.get_total(project_id)));
       project = {.view = std::move(project.view), .sent_at = context_.loop.now(), .is_reporting = true};
       if (!project.view.unanswered_since) project.view.unanswered_since = project.sent_at;
       return true;

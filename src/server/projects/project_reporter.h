@@ -10,8 +10,9 @@ namespace shoal {
 constexpr Duration kProjectReportPeriod = 1s;
 
 pb::ProjectUsageReport make_empty_report(const SetState& state);
-pb::ProjectUsageRow& add_report_row(pb::ProjectUsageReport& report, ProjectId project_id,
-                                    const pb::ProjectUsage& usage);
+// `owner` is a uid and a gid.
+pb::ProjectUsageRow make_usage_row(ProjectId project_id, const pb::ProjectUsage& usage,
+                                   std::pair<std::uint32_t, std::uint32_t> owner = {});
 
 class ProjectReporter {
  public:

@@ -27,6 +27,9 @@ class SetHost final : public StateMachine {
   [[nodiscard]] SetStatistics get_statistics() const {
     return service_ ? service_->get_statistics() : SetStatistics();
   }
+  [[nodiscard]] ProjectStatistics collect_project_statistics() const {
+    return service_ ? service_->collect_project_statistics() : ProjectStatistics();
+  }
 
   void load_state() override {
     if (service_) service_->load_state();

@@ -120,6 +120,10 @@ class ReplicaSetService final : public SetService {
     return traffic_.measure_traffic(transport_.get_loop().now());
   }
 
+  ProjectStatistics collect_project_statistics() override {
+    return leader_ ? leader_->project_home.collect_statistics() : ProjectStatistics();
+  }
+
   [[nodiscard]] SetStatistics get_statistics() const override {
     const std::optional<pb::OutgoingMove>& outgoing = machine_.get_moves().get_outgoing();
     SetStatistics statistics{

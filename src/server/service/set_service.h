@@ -10,6 +10,7 @@
 #include "protocol/volume_layout.h"
 #include "raft/replicated_log.h"
 #include "rpc/transport.h"
+#include "server/projects/project_statistics.h"
 #include "storage/store.h"
 
 namespace shoal {
@@ -33,6 +34,8 @@ class SetService : public StateMachine {
                                             Store& store, ReplicatedLog& log);
 
   [[nodiscard]] virtual SetStatistics get_statistics() const = 0;
+  // Empty unless the replica leads.
+  virtual ProjectStatistics collect_project_statistics() = 0;
 };
 
 }  // namespace shoal

@@ -52,6 +52,9 @@ class StorageNode {
   [[nodiscard]] pb::Heartbeat make_heartbeat() const;
   [[nodiscard]] pb::NodeStatus get_status() const;
   [[nodiscard]] SetStatistics get_statistics() const { return set_host_.get_statistics(); }
+  [[nodiscard]] ProjectStatistics collect_project_statistics() const {
+    return set_host_.collect_project_statistics();
+  }
 
  private:
   ReplicaOptions make_replica_options();

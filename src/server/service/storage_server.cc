@@ -67,6 +67,10 @@ class RunningStorageServer final : public StorageServer {
     return node_ ? node_->get_statistics().request_latencies : OperationLatencies();
   }
 
+  [[nodiscard]] ProjectStatistics collect_project_statistics() const override {
+    return node_ ? node_->collect_project_statistics() : ProjectStatistics();
+  }
+
  private:
   [[nodiscard]] std::vector<Address> get_config_members() const {
     return {state_.config_addresses().begin(), state_.config_addresses().end()};

@@ -14,6 +14,7 @@
 #include "proto/config.pb.h"
 #include "raft/replica_options.h"
 #include "rpc/transport.h"
+#include "server/projects/project_statistics.h"
 #include "storage/index/index.h"
 #include "storage/storage_options.h"
 
@@ -49,6 +50,7 @@ class StorageServer {
 
   [[nodiscard]] virtual pb::NodeStatus get_status() const = 0;
   [[nodiscard]] virtual OperationLatencies get_request_latencies() const = 0;
+  [[nodiscard]] virtual ProjectStatistics collect_project_statistics() const = 0;
 };
 
 }  // namespace shoal

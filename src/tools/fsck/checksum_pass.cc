@@ -17,10 +17,12 @@ struct Requirement {
   bool has_wide_entries = false;
   IntervalSet chunk_indexes;
   std::uint64_t data_epoch = 0;
+  std::set<std::uint64_t> project_ids;  // Of the chunks with data.
 
   [[nodiscard]] bool is_met_by(const pb::Attributes& attributes) const {
     const bool is_wide = attributes.directory().spread() == pb::SPREAD_WIDE && attributes.link_count() > 0;
-    return (is_wide || !has_wide_entries) && data_epoch <= attributes.stripes().data_epoch() &&
+    return project_ids.size() == project_ids.count(attributes.project_id()) &&
+           (is_wide || !has_wide_entries) && data_epoch <= attributes.stripes().data_epoch() &&
            IntervalSet(attributes.stripes().reserved_bounds()).contains(chunk_indexes);
   }
 };
@@ -34,8 +36,9 @@ class PageChecker final : public RecordVisitor {
     const InodeId id = attributes.inode_id();
     const std::size_t index = buckets_.find_index(id);
     const pb::DirectoryState& directory = attributes.directory();
-    buckets_.add_fact(index, -std::int64_t{get_expected_reference_count(attributes)},
-                      {kLink, id, attributes.mode() & S_IFMT, directory.parent_id()});
+    buckets_.add_fact(
+        index, -std::int64_t{get_expected_reference_count(attributes)},
+        {kLink, id, attributes.mode() & S_IFMT, directory.parent_id(), attributes.project_id()});
     if (attributes.link_count() == 0) buckets_.add_fact(index, -1, {kOrphan, id});
     observe_id(id);
     if (attributes.is_suspect() && !options_.is_fenced) buckets_.mark_suspect(index);
@@ -59,7 +62,7 @@ class PageChecker final : public RecordVisitor {
     ++report_.entry_count;
     const InodeId parent_id = S_ISDIR(entry.file_type()) ? key.directory_id : 0;
     buckets_.add_fact(buckets_.find_index(entry.inode_id()), 1,
-                      {kLink, entry.inode_id(), entry.file_type(), parent_id});
+                      {kLink, entry.inode_id(), entry.file_type(), parent_id, entry.project_id()});
     if (is_wide) {
       requirements_[key.directory_id].has_wide_entries = true;
     } else {
@@ -71,6 +74,7 @@ class PageChecker final : public RecordVisitor {
     Requirement& requirement = requirements_[chunk.inode_id];
     requirement.chunk_indexes.add(chunk.index);
     requirement.data_epoch = std::max(requirement.data_epoch, record.data_epoch());
+    if (!record.extents().empty()) requirement.project_ids.insert(record.project_id());
     // Counts the chunk towards the memory of a later scan.
     buckets_.add_fact(buckets_.find_index(chunk.inode_id), 0, {chunk.inode_id});
   }

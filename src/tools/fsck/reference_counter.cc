@@ -33,7 +33,8 @@ void ReferenceCounter::visit_entry(const EntryKeyParts& key, bool is_wide, const
   }
   if (!is_selected_(entry.inode_id())) return;
   // While a directory widens, its entries are in both tables. The references are a sorted set of names.
-  Reference reference{key.directory_id, std::string(key.name), entry.file_type(), entry.created_at()};
+  Reference reference{key.directory_id, std::string(key.name), entry.file_type(), entry.created_at(),
+                      entry.project_id()};
   std::vector<Reference>& references = inodes_[entry.inode_id()].references;
   const auto get_name = [](const Reference& value) { return std::tie(value.directory_id, value.name); };
   const auto position = std::ranges::lower_bound(references, get_name(reference), {}, get_name);
@@ -47,6 +48,7 @@ void ReferenceCounter::visit_chunk(ChunkName chunk, const pb::Chunk& record) {
   InodeCounts& inode = inodes_[chunk.inode_id];
   inode.chunk_indexes.add(chunk.index);
   inode.max_chunk_epoch = std::max(inode.max_chunk_epoch, record.data_epoch());
+  if (!record.extents().empty()) inode.chunk_project_ids.insert(record.project_id());
 }
 
 void ReferenceCounter::visit_blob(BlobName blob, std::uint64_t size) {
@@ -114,6 +116,11 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
               "inode {} has data_epoch={}, and a chunk with data_epoch={}: change_time={}", inode_id, epoch,
               inode.max_chunk_epoch, inode.attributes->change_time());
   }
+  for (const std::uint64_t project_id : inode.chunk_project_ids) {
+    if (project_id == inode.attributes->project_id()) continue;
+    add_fault(finding, FaultKind::kProjectId, "inode {} of project {} has a chunk of project {}", inode_id,
+              inode.attributes->project_id(), project_id);
+  }
   if (inode.attributes->link_count() == 0 && !inode.unlinked_at) {
     add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",
               inode_id);
@@ -132,6 +139,10 @@ void ReferenceCounter::check_references(InodeId inode_id, const InodeCounts& ino
     } else if ((inode.attributes->mode() & S_IFMT) != reference.file_type) {
       add_entry_fault(FaultKind::kFileType, fmt::format("whose mode {:#o} is not of the entry's type {:#o}",
                                                         inode.attributes->mode(), reference.file_type));
+    } else if (inode.attributes->project_id() != reference.project_id) {
+      add_entry_fault(FaultKind::kProjectId,
+                      fmt::format("whose project {} is not the entry's project {}",
+                                  inode.attributes->project_id(), reference.project_id));
     } else if (inode.attributes->has_directory() &&
                inode.attributes->directory().parent_id() != reference.directory_id) {
       add_entry_fault(FaultKind::kParent,

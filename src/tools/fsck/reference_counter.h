@@ -49,6 +49,7 @@ class ReferenceCounter final : public RecordVisitor {
     std::string name;
     std::uint32_t file_type = 0;
     Timestamp created_at = 0;
+    std::uint64_t project_id = 0;
 
     friend auto operator<=>(const Reference&, const Reference&) = default;
   };
@@ -60,7 +61,8 @@ class ReferenceCounter final : public RecordVisitor {
     std::uint64_t wide_entry_count = 0;
     IntervalSet chunk_indexes;
     std::uint64_t max_chunk_epoch = 0;
-    std::optional<Timestamp> unlinked_at;  // Of its orphan record.
+    std::set<std::uint64_t> chunk_project_ids;  // Of the chunks with data.
+    std::optional<Timestamp> unlinked_at;       // Of its orphan record.
   };
 
   struct BlobCounts {

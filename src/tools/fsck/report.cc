@@ -47,6 +47,10 @@ std::string_view get_fault_name(FaultKind kind) {
       return "suspect_content";
     case FaultKind::kMissingOrphanRecord:
       return "missing_orphan_record";
+    case FaultKind::kProjectId:
+      return "project_id";
+    case FaultKind::kProjectUsage:
+      return "project_usage";
     case FaultKind::kStalledOperation:
       return "stalled_operation";
     case FaultKind::kReplicaMismatch:

@@ -59,6 +59,8 @@ enum class FaultKind : std::uint8_t {
   kInconsistentContent,
   kSuspectContent,
   kMissingOrphanRecord,
+  kProjectId,
+  kProjectUsage,
   kStalledOperation,
   kReplicaMismatch,
   kReplicaUnavailable,
@@ -115,7 +117,7 @@ struct FsckReport {
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.
   std::vector<std::string> skipped_replicas;                  // Down or being rebuilt, and so not compared.
   std::uint64_t leaked_chunk_count = 0;                       // Chunks of removed inodes.
-  std::uint64_t unverified_count = 0;  // Inodes and blobs that were changing during every scan.
+  std::uint64_t unverified_count = 0;  // Inodes, blobs and slots that were changing during every scan.
   bool may_have_missed_slots = false;  // Slots changed their owner during every scan.
 
   std::uint64_t set_count = 0;

@@ -5,6 +5,7 @@
 #include "state/namespace/records.h"
 #include "tools/fsck/namespace_check.h"
 #include "tools/fsck/ownership_check.h"
+#include "tools/fsck/usage_check.h"
 
 namespace shoal {
 namespace {
@@ -192,6 +193,7 @@ FsckReport FakeVolume::run_fsck(FsckOptions options) {
   const auto fetch_layout = [this]() -> Task<Result<VolumeLayout>> { co_return layout_; };
   SHOAL_CHECK(simulation_.run_task(fsck::check_ownership(router, fetch_layout, options, report)));
   SHOAL_CHECK(simulation_.run_task(fsck::check_namespace(router, options, report)));
+  SHOAL_CHECK(simulation_.run_task(fsck::check_project_usage(router, options, report)));
   return report;
 }
 

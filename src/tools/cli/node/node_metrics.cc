@@ -6,6 +6,7 @@
 
 #include "control/config/cluster_clock.h"
 #include "protocol/member_status.h"
+#include "tools/cli/projects/project_metrics.h"
 
 namespace shoal {
 namespace {
@@ -154,6 +155,7 @@ void collect_node_metrics(const StorageServer& server, MetricSnapshot& snapshot)
   snapshot.add_latencies("shoal_server_request_duration_seconds",
                          "Time from the arrival of a request at the leader to its reply",
                          server.get_request_latencies());
+  add_project_metrics(server.collect_project_statistics(), snapshot);
 }
 
 void collect_node_metrics(const ConfigServer& server, MetricSnapshot& snapshot) {
