@@ -48,7 +48,8 @@ Task<Status> Client::set_project(pb::SetProject changes) {
 Task<Result<Capacity>> Client::get_capacity(InodeId inode_id) {
   Capacity capacity;
   SHOAL_CO_ASSIGN(capacity.usage, co_await get_usage());
-  if (inode_id <= kRootInodeId) co_return capacity;
+  // The session has imported the attributes of every inode that its caller can name.
+  if (inode_id <= kRootInodeId || !session_->has_seen_project) co_return capacity;
   // A removed inode or project has no quota.
   const Result<Attributes> inode = co_await get_permissions(inode_id);
   if (inode.code() == ErrorCode::kNotFound || (inode && inode->project_id == kNoProject)) co_return capacity;

@@ -116,6 +116,7 @@ Attributes Session::import_attributes(const pb::Attributes& attributes) {
   result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
+  has_seen_project |= result.project_id != kNoProject;
   if (attributes.has_directory()) record_project(result.inode_id, result.project_id);
   result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
   if (!result.is_wide) return result;

@@ -120,6 +120,7 @@ class Session {
   HeartbeatSender heartbeats{*this};
   DirectoryMoveListener* move_listener = nullptr;
   InodeId root_id = kRootInodeId;  // See Client::select_project.
+  bool has_seen_project = false;
 
  private:
   struct DirectoryChange {

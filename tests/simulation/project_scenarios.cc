@@ -449,9 +449,30 @@ void run_full_project(Simulation& simulation) {
   bed.finish_scenario();
 }
 
+// The inode of a directory is created and removed by a resolution, which follows the call's return.
+void run_usage_after_return(Simulation& simulation) {
+  ProjectTestBed bed(simulation, generate_cluster_options(simulation, 3, kNeverWideningThreshold));
+  const ProjectId project_id = bed.create_project();
+  const auto expect_file_count = [&](std::int64_t expected_count) {
+    const std::int64_t count =
+        bed.expect_success(bed.client->get_project(project_id), "get_project").usage().files();
+    expect_true(count == expected_count, "the project counts {} of {} files", count, expected_count);
+  };
+  for (int index = 0; index < 10; ++index) {
+    bed.create_inode({project_id, "directory"}, kDirectory);
+    expect_file_count(2);
+    bed.expect_success(bed.client->remove_directory({project_id, "directory"}), "remove_directory");
+    expect_file_count(1);
+  }
+  bed.finish_scenario();
+}
+
 const DirectedScenarios kScenarios{
-    {"project-boundary", run_project_boundary}, {"project-usage-under-faults", run_usage_under_faults},
-    {"quota-overshoot", run_quota_overshoot},   {"quota-without-home", run_quota_without_home},
+    {"project-boundary", run_project_boundary},
+    {"project-usage-under-faults", run_usage_under_faults},
+    {"quota-overshoot", run_quota_overshoot},
+    {"quota-without-home", run_quota_without_home},
+    {"project-usage-after-return", run_usage_after_return},
     {"full-project", run_full_project},
 };
 

@@ -7,6 +7,9 @@
 namespace shoal {
 namespace {
 
+// The client of a transaction resolves it after its call has returned, and the log defers that.
+constexpr Duration kResolutionTimeout = 400ms;
+
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
   return validate_slot_list(request.get_project_usage().home_slots());
 }
@@ -42,10 +45,24 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return {};
 }
 
+// True if the resolution of an intent that was prepared by `timestamp` may change the usage of a project.
+bool has_pending_usage_change(const SetState& state, Timestamp timestamp) {
+  return std::ranges::any_of(state.transactions.get_intents(), [&](const auto& entry) {
+    const pb::Step& step = entry.second.step();
+    return entry.second.prepared_at() <= timestamp &&
+           (step.has_create_inode() || step.has_remove_directory() || step.has_drop_link());
+  });
+}
+
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::GetProjectUsage& query = call.request.get_project_usage();
   if (query.expires_statuses()) leader.project_reporter.expire_status(query.project_id());
-  return serve_read(leader, call);
+  LeaderContext& context = leader.context;
+  const Timestamp arrival_clock = context.state.get_clock();
+  const MonotonicTime deadline = context.loop.now() + kResolutionTimeout;
+  while (context.loop.now() < deadline && has_pending_usage_change(context.state, arrival_clock))
+    co_await sleep_for(context.loop, 5ms);
+  co_return co_await serve_read(leader, call);
 }
 
 }  // namespace

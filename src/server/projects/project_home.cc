@@ -7,7 +7,7 @@ namespace shoal {
 namespace {
 
 // A set is silent once it has not answered for this long.
-constexpr Duration kPollTimeout = 500ms;
+constexpr Duration kPollTimeout = 1s;
 constexpr Duration kInconsistentShareAge = 1s;
 // Corrects a change that no leader has reported, as a restarted one does not for a usage that became zero.
 constexpr Duration kMaxShareAge = 30s;

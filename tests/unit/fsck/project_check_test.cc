@@ -23,9 +23,8 @@ class ProjectCheckTest : public testing::Test {
                            [&](pb::Attributes& attributes) { attributes.set_project_id(project_id); });
     for (auto& [key, value] : records) {
       pb::Entry entry;
-      if (get_table(key) != Table::kNarrowEntry || !entry.ParseFromString(value) ||
-          entry.inode_id() != inode_id)
-        continue;
+      const bool is_entry = get_table(key) == Table::kNarrowEntry || get_table(key) == Table::kWideEntry;
+      if (!is_entry || !entry.ParseFromString(value) || entry.inode_id() != inode_id) continue;
       entry.set_project_id(project_id);
       value = entry.SerializeAsString();
     }
