@@ -5,7 +5,8 @@
 | A disk zeroes part of its last log write | `damaged-last-frame-confirmed.zeroed`, `flipped-bit-beside-zeros-confirmed`, `dropped-entries-are-saved` | Turned into a clear error | The first two lost a file before. The command now names the invalid write and refuses. With consent, the absent member saves the change |
 | A restored disk is confirmed | `restored-disk-confirmed` | No fix is possible | Histories 1 and 2 below. The command needs consent, ids are skipped, and the absent member saves what its log has |
 | A virtual machine is restored with its memory, and no running server has a later mark of it | None | No fix is possible | Histories 3 and 4 below |
-| The same, but the store or a running member has a later mark | `StoreRefutesARestoredProcessWhoseLogHasPassedItsMark`, `PeerRefutesARestoredProcessBeforeAnElection` | Turned into a clear error, from the mark's arrival | [Below](#a-restored-process). Open if only another member's mark is later |
+| The same, but the store or a running member has a later mark | `StoreRefutesARestoredProcessWhoseLogHasPassedItsMark`, `PeerRefutesARestoredProcessBeforeAnElection` | Turned into a clear error, from the mark's arrival | [Below](#a-restored-process) |
+| The same, but only the store's mark of another member is later | `MarkOfAnAbsentMemberRefutesARestoredLeader` | Turned into a clear error, in part | The leader diverges if its log lacks that entry. Open if its log has passed the index in the same term before the mark arrives, or if the set has had a confirmation or a revival, whose accepted loss such a mark can show |
 | Both copies of a last log write are damaged at a reboot, and the third member lacks it | `two-damaged-last-frames` | Turned into a clear error | It gave `ENOENT` before. Histories 5 and 6 below now both [wait for consent](uncertain-elections.md) |
 | A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
 | A leader's state differs: written content | `flipped-payload-is-stored`, and the scenario `flipped-payloads` | Fixed | Replicas stored the flipped bit before. See [record-checksums.md](record-checksums.md) |

@@ -258,6 +258,7 @@ void Rejoin::add_marks(const Marks& marks) {
 // The first mark may describe an earlier process. Only this process raises it afterwards.
 void Rejoin::add_store_mark(const pb::HighWaterMark& mark) {
   add_mark(mark);
+  if (is_leader_refuted_by(mark)) return mark_restored({mark.term(), mark.committed_index()});
   if (mark.member_id() != node_.get_id() || is_rejoining_ || !node_.is_running()) return;
   const LogPosition received{mark.echoed_term(), mark.echoed_index()};
   if (echoed_position_ && received > std::max(*echoed_position_, rejoin_position_))
@@ -275,12 +276,22 @@ bool Rejoin::is_log_refuted_by(const pb::HighWaterMark& own_mark) const {
           node_.engine.get_term(own_mark.committed_index()) > own_mark.term());
 }
 
+// A leader has every entry that was committed up to its term, unless an administrator has accepted a loss.
+bool Rejoin::is_leader_refuted_by(const pb::HighWaterMark& peer_mark) const {
+  const wire::Membership& membership = node_.memberships.get_latest();
+  return node_.leader && peer_mark.member_id() != node_.get_id() &&
+         is_member(membership, peer_mark.member_id()) && membership.uncertain_elections().empty() &&
+         membership.revival_version() == 0 && peer_mark.term() <= node_.get_term() &&
+         (peer_mark.committed_index() > node_.engine.get_last_index() ||
+          node_.engine.get_term(peer_mark.committed_index()) > peer_mark.term());
+}
+
 // Such a process may have reused a term, so a catch-up could not repair its log.
 void Rejoin::mark_restored(LogPosition marked_position) {
-  node_.mark_diverged(
-      fmt::format("the process is behind its own mark, as after the restore of a virtual machine: term={} "
-                  "committed_index={}",
-                  marked_position.term, marked_position.index));
+  node_.mark_diverged(fmt::format(
+      "the process is behind a mark of its set, as after the restore of a virtual machine: term={} "
+      "committed_index={}",
+      marked_position.term, marked_position.index));
 }
 
 void Rejoin::check_own_mark(const pb::HighWaterMark& mark) {

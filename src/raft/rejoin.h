@@ -80,6 +80,7 @@ class Rejoin {
   void withdraw_proof();
   void begin_epoch_after(std::uint64_t epoch);
   [[nodiscard]] bool is_log_refuted_by(const pb::HighWaterMark& own_mark) const;
+  [[nodiscard]] bool is_leader_refuted_by(const pb::HighWaterMark& peer_mark) const;
   void mark_restored(LogPosition marked_position);
   void check_own_mark(const pb::HighWaterMark& mark);
   void merge_peer_mark(const pb::HighWaterMark& mark);

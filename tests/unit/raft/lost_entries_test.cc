@@ -119,6 +119,19 @@ TEST_F(LostEntriesTest, PeerRefutesARestoredProcessBeforeAnElection) {
   EXPECT_EQ(first_follower->get_status().role(), pb::ReplicaStatus::DIVERGED);
 }
 
+TEST_F(LostEntriesTest, MarkOfAnAbsentMemberRefutesARestoredLeader) {
+  simulation.run_for(1s);
+  pb::HighWaterMark mark = second_follower->replica->get_high_water_mark();
+  second_follower->machine.lose_power();
+  mark.set_committed_index(leader->get_status().last_index());
+  leader->replica->add_high_water_mark(mark);
+  EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::LEADER);
+  mark.set_committed_index(mark.committed_index() + 1);
+  leader->replica->add_high_water_mark(mark);
+  EXPECT_EQ(leader->get_status().role(), pb::ReplicaStatus::DIVERGED);
+  EXPECT_FALSE(has_leader_within(1min));
+}
+
 TEST_F(LostEntriesTest, DamagedLastFrameIsReportedUntilTheThirdMemberReturns) {
   damage_last_frame(
       [](simulator::FileContent& content, std::uint64_t offset) { content.flip_bit(offset, 0); });
