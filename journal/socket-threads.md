@@ -83,7 +83,8 @@ without the threads. Two read threads, or a quarter of the limit on proposed byt
 | Cause | Trace | Fix |
 |---|---|---|
 | Requests reserved their space at their arrival, and then waited for the limit on proposed bytes. A reservation counts once, but three servers wrote it. The threads only delivered more requests at a time | The leader proposed 25 MiB after its usable space had reached 0. The reserve is 40 MiB | The last stage but one checks the reservation against the current space. 4 of 4 parallel runs passed, with at least 19 MiB free |
-| A member lagged, and nothing charged its backlog | It was 70 MiB behind when the set filled | None. Its backlog acts like another program's files |
+| A member lagged, and nothing charged its backlog | It was 70 MiB behind when the set filled | That check also counts the bytes that a live member has yet to apply, while it makes progress. Only a unit test forces this |
 
-Two rules for the backlog were rejected on paper. Charging it to the member's report makes a nearly full set wait for a hung follower on a disk of its own.
+A member that returns from an outage, or is rebuilt, still acts like another program's files. Two rules for it were rejected on paper.
+Counting a stalled backlog makes a nearly full set wait for a hung follower on a disk of its own.
 A member that stops its catch-up at half of the reserve might never reach the removal that frees its disk.

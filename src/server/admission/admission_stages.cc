@@ -12,9 +12,6 @@
 namespace shoal {
 namespace {
 
-// A smaller mutation does not wait for the proposals of bulk writes.
-constexpr std::int64_t kMinLimitedBytes = kKiB;
-
 Task<Status> wait_for_short_leases(ShortLeaseManager::Change& change) {
   co_await change.recall_conflicts();
   co_return {};
@@ -167,12 +164,14 @@ StageResult limit_proposed_bytes(AdmissionContext& context, Mutation& mutation) 
   return wait_for_finished_proposal(context);
 }
 
-// Other servers on a member's file system may have taken the reserved space while the mutation waited. The
-// request's next attempt then waits for space outside the file's queues.
+// Other servers on a member's file system may have taken the reserved space while the mutation waited, or may
+// yet take it. The request's next attempt then waits for space outside the file's queues.
 StageResult confirm_reservation(AdmissionContext& context, Mutation& mutation) {
   if (mutation.get_reserved_bytes() < kMinLimitedBytes) return Status();
   const StorageSpace space = context.leader.log.get_space();
-  const std::int64_t byte_count = context.proposed_bytes + mutation.get_reserved_bytes();
+  const std::int64_t byte_count =
+      context.proposed_bytes + mutation.get_reserved_bytes() +
+      context.member_backlog.measure_bytes(space.applied_index, context.leader.loop.now());
   if (byte_count <= space.usable_bytes) return Status();
   const SpaceCost cost = estimate_space_cost(mutation.command, {context.leader.state, mutation.payloads});
   return exceeds_data_limit(cost.space_class, byte_count, space) ? ErrorCode::kUnavailable : Status();

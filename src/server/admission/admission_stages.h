@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "server/admission/member_backlog.h"
 #include "server/admission/refusal_fence.h"
 #include "server/admission/request_gate.h"
 #include "server/admission/space_gate.h"
@@ -15,6 +16,9 @@
 #include "server/projects/quota_gate.h"
 
 namespace shoal {
+
+// A smaller mutation does not wait for the proposals of bulk writes.
+constexpr std::int64_t kMinLimitedBytes = kKiB;
 
 // The parts of a leader that the stages use.
 struct AdmissionContext {
@@ -30,6 +34,7 @@ struct AdmissionContext {
   AttachmentFetcher attachments{leader};
   RefusalFence refusals{leader};
   RecordQueues fragmented_chunks{leader.loop};  // The writers of a chunk, since one found it fragmented.
+  MemberBacklog member_backlog;
   Notifier proposal_finished{leader.loop};
   std::int64_t proposed_bytes = 0;  // The reservations of the commands that are in the log and not applied.
 };

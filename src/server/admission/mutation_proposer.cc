@@ -55,6 +55,8 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
         admission_.proposal_finished.notify_all();
       };
       LeaderContext::take_response(co_await result, response);
+      if (reserved_bytes >= kMinLimitedBytes)
+        admission_.member_backlog.add_entry(context_.log.get_commit_index(), reserved_bytes);
     }
     const ErrorCode code = get_error_code(response.outcome());
     if (code == ErrorCode::kFragmented) {
