@@ -38,7 +38,7 @@ tell a file that a cut-off mount has just opened from one that nobody has opened
 - Read leases stay in marks. Old logs need the marks' conflict checks for their replay, so a second table would have duplicated them.
 - A proxy logs clients, not keys. A record for each key would put a commit into each of the 350 proxied reads of a cold Python start. In exchange, a client that
   fell silent within 10 s before a takeover delays that proxy's recalls until one term after it.
-- Read leases keep terms of 0.58 and 1.25 s and are renewed by use, so an idle or dead mount delays no change of a name by 2.9 s. A proxy set that is down still costs 12 to 72 s.
+- Read leases keep terms of 0.58 and 1.25 s and are renewed by use, so an idle or dead mount delays no change of a name by 2.9 s. A proxy set that is down still costs a [proxy term](proxy-term.md).
 - Page permits stay. As read leases on content they would need a log entry for each grant, and would keep their scopes and their queue.
 
 ## Measurements

@@ -34,6 +34,9 @@ static_assert(kShortWatchTerm <= kMinSizeLifetime && kInheritedShortWatchTerm <=
 // Tuning. Other values cost requests, delays or reported errors.
 
 constexpr Duration kLeaseRenewalPeriod = 1s;
+// A proxy renews at an owner this long before the expiry. That leaves time for a failover of the owner before
+// the remaining time is too short for a client's term.
+constexpr Duration kProxyRenewalMargin = 3s;
 // A proxy holds a heartbeat for up to the first, and then waits for the grantors for up to the second.
 constexpr Duration kMaxRelayDelay = 100ms;
 constexpr Duration kRelayTimeout = 100ms;

@@ -146,7 +146,7 @@ void run_deposed_proxy(Simulation& simulation) {
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
-// The proxy reaches only the former leader of the owner, which resumes when a renewal is waiting.
+// The proxy reaches only the former leader of the owner, which resumes whenever a renewal is waiting.
 void run_deposed_owner(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
@@ -155,11 +155,16 @@ void run_deposed_owner(Simulation& simulation) {
   NodeList followers = test_bed.get_cluster().list_members(kOwnerId);
   std::erase(followers, &leader);
   test_bed.block_links(followers, {&leader});
-  test_bed.block_links(followers, test_bed.get_cluster().list_members(kProxyId));
-  leader.machine.get_process().get_loop().pause();
-  simulation.run_for(8s);
-  leader.machine.get_process().get_loop().resume();
-  simulation.run_for(2s);
+  for (const SetId set_id : {kProxyId, kOtherId})
+    test_bed.block_links(followers, test_bed.get_cluster().list_members(set_id));
+  for (int count = 0; count < 4; ++count) {
+    leader.machine.get_process().get_loop().pause();
+    simulation.run_for(1400ms);
+    leader.machine.get_process().get_loop().resume();
+    simulation.run_for(10ms);
+  }
+  // Before it steps down, the former leader would recall the lease itself.
+  simulation.run_for(700ms);
   test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
@@ -192,8 +197,9 @@ void run_failovers_of_cut_off_owner(Simulation& simulation) {
   isolate_owner_set(test_bed);
   const Operation& change = test_bed.start_change(test_bed.directory_id);
   Duration outage_duration{};
-  for (int count = 0; count < 2; ++count) {
-    simulation.run_for(3s);
+  // The first failover precedes the end of the proxy's lease, and the second the end of the wait.
+  for (const Duration delay : {500ms, 3300ms}) {
+    if (simulation.run_until([&] { return !change.is_indeterminate(); }, delay)) break;
     const Duration crash_time = simulation.now();
     test_bed.restart_leader(kOwnerId);
     test_bed.wait_for_leader(kOwnerId);
@@ -232,7 +238,7 @@ void run_owner_failovers_during_recall(Simulation& simulation) {
   });
   const Operation& change = test_bed.start_change(test_bed.directory_id);
   for (int count = 0; count < 2; ++count) {
-    simulation.run_for(2s);
+    simulation.run_for(400ms);
     test_bed.restart_leader(kOwnerId);
   }
   gate.open();

@@ -11,7 +11,7 @@ class ProxyTestBed : public TestBed {
   static constexpr SetId kProxyId = 2;
   static constexpr SetId kOtherId = 3;
   // The wait for a proxy that does not answer, in a volume of this size.
-  static constexpr Duration kProxyExpiryTime = 12s;
+  static constexpr Duration kProxyExpiryTime = 4800ms;
 
   explicit ProxyTestBed(Simulation& simulation);
 

@@ -1,5 +1,6 @@
 // The part of LeaseManager that grants and revokes read leases.
 #include <algorithm>
+#include <bit>
 
 #include "base/common/safety_rule.h"
 #include "protocol/lease_names.h"
@@ -13,17 +14,14 @@ namespace shoal {
 namespace {
 
 // Every proxy renews at every owner, and a set that is down delays changes to its keys for a term. The term
-// therefore grows with the volume: up to 60 sets, a leader gets about one renewal a second.
-constexpr Duration kProxyTermPerSet = 1s;
-constexpr Duration kMinProxyTerm = 10s;
-constexpr Duration kMaxProxyTerm = 60s;
+// therefore grows with the volume, so that a leader gets at most this many renewals in each such period.
+constexpr std::size_t kMaxProxyRenewalCount = 32;
+constexpr Duration kMinProxyRenewalPeriod = 1s;
 constexpr Duration kMaxMarkWait = 100ms;
 // A failover or a move extends the wait for a silent proxy by up to this period.
 constexpr Duration kSilenceLogPeriod = 250ms;
 // Keeps a command below the size of a bulk command, which later ones can overtake.
 constexpr std::size_t kMaxSilenceBatchSize = 128;
-
-static_assert(kMinProxyTerm >= 4 * add_clock_error(kProxyClientTerm));
 
 SetId find_last_set_id(const VolumeLayout& layout) {
   return layout.get_sets().empty() ? kNoSet : layout.get_sets().rbegin()->first;
@@ -141,8 +139,11 @@ void LeaseManager::renew_proxy_session(const pb::SetRequest& request, Connection
 
 // All leases of an epoch have one term, which their marks cover.
 Duration LeaseManager::update_proxy_term() {
-  const Duration term = std::clamp<Duration>(kProxyTermPerSet * std::ssize(context_.layout.get_sets()),
-                                             kMinProxyTerm, kMaxProxyTerm);
+  // A power of 2, because each change of the term ends all leases of proxies.
+  const std::size_t set_count =
+      std::bit_ceil(std::max(context_.layout.get_sets().size(), kMaxProxyRenewalCount));
+  const Duration term =
+      kProxyRenewalMargin + kMinProxyRenewalPeriod * static_cast<int>(set_count / kMaxProxyRenewalCount);
   if (std::exchange(proxy_term_, term) != term) grantor_.end_proxy_epochs();
   return term;
 }

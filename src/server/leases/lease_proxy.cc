@@ -12,9 +12,7 @@
 namespace shoal {
 namespace {
 
-// A renewal starts this long before the expiry. That leaves time for a failover of the owner before the
-// remaining time is too short for a client's term.
-constexpr Duration kRenewalMargin = 4s;
+static_assert(kProxyRenewalMargin >= 2 * add_clock_error(kProxyClientTerm));
 constexpr int kMaxPrefetchedReadCount = 96;
 // A client's record is removed after one or two such periods without a renewal. Its next lease waits for a
 // commit.
@@ -185,7 +183,7 @@ Task<> LeaseProxy::renew_session(SetId set_id) {
     const auto position = holder_.get_sessions().find({.set_id = set_id});
     if (position == holder_.get_sessions().end() || position->second.leases.empty()) break;
     const LeaseSession& session = position->second;
-    const Duration delay = session.renewed_at + session.term - kRenewalMargin - context_.loop.now();
+    const Duration delay = session.renewed_at + session.term - kProxyRenewalMargin - context_.loop.now();
     if (delay > 0s) {
       co_await sleep_for(context_.loop, delay);
       continue;

@@ -1,7 +1,7 @@
-"""While one of two sets is down, a change of a shared directory on the other may wait 12 s for the failed proxy.
+"""While one of two sets is down, a change of a shared directory on the other may wait 4.8 s for the failed proxy.
 
 The owner restarts before the call, so that its new leader recalls from every set, and again during the call.
-The call must then wait only for the rest: for 12 s in all, apart from the owner's outage.
+The call must then wait only for the rest: for 4.8 s in all, apart from the owner's outage.
 With --control the second restart is omitted.
 """
 # Properties: seconds=35 timeout=120
@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, Cluster, log, require_within, run_test
 
-PROXY_WAIT = 12
+PROXY_WAIT = 4.8
 # The elapsed time is logged every 0.25 s, and the client retries after the outage with a backoff.
 ALLOWANCE = 2
 
@@ -38,7 +38,7 @@ def check_promise():
     clients[0].stat_path("/")
     start_time = time.monotonic()
     change = ThreadPoolExecutor(1).submit(clients[0].publish_file, "/file")
-    time.sleep(5)
+    time.sleep(3)
     restart_time, election_count = time.monotonic(), count_elections()
     if not IS_CONTROL:
         restart_owner()
