@@ -63,7 +63,7 @@ An inconsistent segment is kept, and does not stop its member. If the counter we
 |---|---|
 | Wait for the third member's digest | Not built. A set that has lost that member could never be rebuilt |
 | A count of keys | Not built. An omitted tombstone would hide an omitted key |
-| A checksum of keys and values | Not built. Each overwrite would need its old value |
+| A checksum of keys and values | At first rejected, since each overwrite would need its old value. The old record's checksum suffices, and the read that shows its existence has it. So it now seeds the key's hash, for no further lookup |
 | **A sum of the keys' hashes, stored with each batch** | No work on the event loop. The background writer looks up a key only if no read has shown whether it exists. Its cost was not measured |
 
 The sum covers the stored index and not the write buffers, so a checkpoint adds up the keys below the buffers. Its cursor carries the partial sum, and a repeated batch is verified like the first.
@@ -72,7 +72,9 @@ A mismatch fails the rebuild and stops no member. `move-after-rebuild-with-omiss
 ## What remains
 
 - The listing of a wide directory, or of several pages, has no count to compare with. It would need one for each directory and slot, at each pinned snapshot.
-- The sum misses an outdated value. An index of an earlier format gets it from the migration's scan, and later keys are unprotected until then.
+  Two other designs were rejected on paper. A follower's comparison adds a round trip to each page, and differs for a changing directory.
+  A stored sum for each directory and 1/256 of its hashes adds a record to each batch, and makes a page scan two whole parts: 7,800 more keys for a million entries on a set.
+- An index of an earlier format gets the sum from the migration's scan, and later keys are unprotected until then.
 - In those cases a member that was rebuilt from the faulty one can confirm an absence while the third is down, and a replacement of the third spreads the omission.
 - A set whose only source fails the check stays without a second member, and only the log of the rebuild says why.
 - A move that an earlier release has already handed off finishes without a checksum.

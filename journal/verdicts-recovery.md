@@ -64,13 +64,37 @@ and only the fence of a later incarnation ends that wait. `confirmation-splits-r
 | Question | Options | Choice |
 |---|---|---|
 | Who starts it | `confirm-disks`; the election's log entry | The entry. The set could otherwise free a file before the command reaches the store |
-| Which files are marked | Those of a revival; only those whose records disagree | The latter. By reasoning, the times would mark intact files that were in use at a power loss. So a dropped overwrite of a large file stays open, as does a dropped write to a chunk with an unfinished or failed one |
+| Which files are marked | Those of a revival; only those whose records disagree | The latter, since the times would mark intact files that were in use at a power loss. The former once [a loss is proven](#a-dropped-overwrite) |
 | A dropped incoming move | Ignore it; adopt it like a revived set | Adopt it, since the recovery waits for an owner of every slot. Not tested |
 
 The cost is that a confirmation without a loss also evicts all clients, and needs the store. Such elections were expected to be rare in the random simulation, but 14 of 150 seeds
 evicted a client. Its workers now reconnect, and the interrupted operation has an unknown outcome. `power-loss-two-return` accepts no loss, so it requires that no file is marked.
 
 `restored-disk-confirmed` stays: create a file on the restored and the absent member after the snapshot, or do not. The running disks are the same.
+
+### A dropped overwrite
+
+`confirmation-drops-overwrite` and its variant `inode` left 8 and 9 of 12 files with two versions and no mark. Both now pass, as does `power-loss-marks-intact-files`.
+
+A reply's clock is the timestamp of a committed entry. The write that closes a change gives the inode's set the clock of each chunk's set, and a chunk's write carries that of the inode's set.
+Each set keeps the greatest clock for each other set. If one exceeds the confirmed set's clock at its election, committed entries were dropped, and the rules of a revival apply.
+A time for each set in the inode would mark fewer files after a loss, but would add up to 4 KiB to the record that each write changes.
+
+| Remainder | Verdict |
+|---|---|
+| The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | No fix is possible. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects |
+| A dropped truncation of chunks, or the prefix of a short write | Open. Those requests carry no clock |
+| The set that had the clock was drained, or lost it too | Open for a drain: the record does not move. Two losses can leave no record |
+
+## A block that an earlier release has emptied
+
+No fix is possible for the mark of such an intact file. No second model has tried to refute this. Under an earlier release, a chunk on set S ends before block B.
+
+1. A write to B maps the block, and fails before it reaches S. S is later revived from a member that has every entry.
+2. That write succeeds on two members of S, and S is revived from the third.
+
+Once the logs are trimmed, both have B in the block map, and a chunk that ends before B without `written_at` or `former_end`. The inode has no `failed_write_bounds`.
+A later `utimensat` gives it the same times in both. The check must mark the file in history 2, so it does in history 1. `fsck --accept` then makes it readable.
 
 ## A degraded set without a witness
 
@@ -98,7 +122,6 @@ A model that had written none of the code tested the consent for torn frames tog
 
 | Still open | Attempt, by reasoning |
 |---|---|
-| A confirmation drops an overwrite | The inode's time is later than its chunks' times in every intact file, so comparing it with the set's last change marks each file in use. The range of the last write is exact, but misses earlier ones. An exact rule needs the last acknowledged chunk time for each set in the inode |
 | A set that was revived before 0.3.0 was drained | A check of all files at every upgrade would find the zeros. It would also stop every upgraded volume, and mark its old files with emptied blocks |
 | A lost overwrite under an earlier release | If the survivor has applied no command of version 3, every chunk without `written_at` could count as later. No record has that fact yet |
 

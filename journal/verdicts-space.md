@@ -12,7 +12,7 @@ Each test under "Fixed" fails on 69df01d7. `space-admission.md` has the design.
 | Stores to holes, if the first fault came earlier or only a later chunk's set is full | `caches/earlier-lease-loses-stores-to-holes`, `caches/full-chunk-set-loses-stores-to-holes` | Turned into a clear error | `space-page-faults.md` |
 | Overwrites during a rebuild of up to `request_timeout` | `caches/rebuild-loses-stores-on-full-set` | Fixed | They wait for the garbage that the source keeps |
 | Stores to holes that were cached before the set filled. Overwrites during a longer rebuild, or if another program takes their part after the first fault | `caches/full-set-loses-stores-to-holes.leased` | No bug | [Below](#failed-writebacks) |
-| Locks, holes, open files and directories use up the reserve | `storage/holes-stop-full-set.leases`, `SpaceCostTest` | Turned into a clear error | Every entry is charged its read set, and followers report their free space. Only page leases have a fault test. Completions, such as lock renewals and the times of wide directories, are charged but not limited, which is open: they too can use the ballast |
+| Locks, holes, open files and directories use up the reserve | `storage/holes-stop-full-set.leases`, `SpaceCostTest` | Turned into a clear error | Every entry is charged its read set, and followers report their free space. Only page leases have a fault test. Completions, such as lock renewals and the times of wide directories, are charged but not limited, which is open: they too can use the ballast. A refusal would end locks and the listings that `rm -r` needs, and no test has exhausted a ballast with them |
 | A hung member causes `ENOSPC` after a truncation or a failover | `storage/truncated-file-gives-enospc` and `.failover` | Fixed | A change that fits on the leader waits |
 | `ENOSPC` ends a `shoal_pwrite` that has written a part | `storage/refused-write-changes-content.library` | No bug | `shoal.h` says that any part may have been written after a failure, and no promise covers a failed write. `shoal_pwrite_ordered` has the mount's behaviour |
 | The same for an asynchronous direct write | None | No bug | On a full ext4 under Linux 7.3, an `io_uring` write of 8 MiB with `O_DIRECT` over 2 MiB of data returned `ENOSPC` and had changed those 2 MiB. That held for a sparse file, for an extension, and for a synchronous `pwrite` |

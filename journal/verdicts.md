@@ -8,7 +8,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Row | Verdict | Evidence |
 |---|---|---|
 | Writeback to a full set | Fixed. No bug for cached holes, a long rebuild and another program's files: `msync` gives `ENOSPC` | [space](verdicts-space.md) |
-| A restored virtual machine or disk | Fixed: dropped entries are saved, and a later mark stops a virtual machine. No fix before a mark arrives. Open if only another member's mark or a client shows the loss | [disks](verdicts-disks.md), and below |
+| A restored virtual machine or disk | Fixed: dropped entries are saved, and a later mark stops a virtual machine. No fix before a mark arrives. Fixed in part for another member's mark. Open if only a client shows the loss | [disks](verdicts-disks.md), and below |
 | A revival undoes half of a rename | Fixed for two names of a directory or of an inode on an intact set. No fix for other inodes, and for a lost name | [recovery](verdicts-recovery.md) |
 | A set misses another's revival | Fixed | [recovery](verdicts-recovery.md) |
 | A revival goes uncounted | Fixed. Open if it preceded 0.3.0 and the set was drained | [recovery](verdicts-recovery.md) |
@@ -21,17 +21,17 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A scan stalls after removals | Open, as a delay | [moves](verdicts-moves.md) |
 | `fsck` omits a file that changed after a revival | Fixed | [recovery](verdicts-recovery.md) |
 | A release before 0.3.0 zeroed files | Fixed. Open if the set was drained | [recovery](verdicts-recovery.md) |
-| `fsck` reports an intact file | Fixed. Open for a block that an earlier release has emptied | [recovery](verdicts-recovery.md) |
+| `fsck` reports an intact file | Fixed. No fix for a block that an earlier release has emptied, which gives a clear error | [recovery](verdicts-recovery.md#a-block-that-an-earlier-release-has-emptied) |
 | A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
 | A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
 | *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
-| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Open for a dropped overwrite of a large file | [recovery](verdicts-recovery.md#confirmations) |
+| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Fixed for a dropped overwrite of a large file. No fix if its own set dropped only its end. Open for a truncation, a short write and a drained witness | [recovery](verdicts-recovery.md#confirmations) |
 | *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
 | *New:* a degraded set without a witness stops | No fix | [recovery](verdicts-recovery.md#a-degraded-set-without-a-witness), and below |
 | *New:* a move copies a scan's omission | Fixed. Open for a move that 0.3.0 has handed off | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
-| *New:* a rebuild copies a scan's omission | Fixed. Open for an outdated value, and during the migration of an earlier format | [moves](verdicts-moves.md) |
+| *New:* a rebuild copies a scan's omission | Fixed, also for an outdated value. Open during the migration of an earlier format | [moves](verdicts-moves.md) |
 | *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories of one page. Otherwise open | [moves](verdicts-moves.md) |
 
 ## Mount
