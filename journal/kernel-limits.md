@@ -56,7 +56,7 @@ With 4,000 pages of read-ahead, that exceeded both the threads and the time.
 | Fail the READs once a bisection needs too many calls | Built first. It passed with READs of 128 KiB, and left an old page with 4,096 READs of one page. It also turns waits into `SIGBUS` |
 | List the READs, and skip their pages (chosen) | Both cases pass, and no call fails |
 
-The watchdog shares the mount's open device. After every 32 blocked calls, it moves the kernel's queue into a shared ring of 256 MiB, which the mount
+The watchdog shares the mount's open device. At the first blocked call of an expiry, and after every 32 more, it moves the kernel's queue into a shared ring of 256 MiB, which the mount
 reads first. The mount lists the READs that it has read itself. READs behind a full ring are still found by bisection.
 
 Under a writable page lease, any locked page kept the old size, because a greater one exposes the padding of a valid last page.

@@ -38,6 +38,7 @@ run_bench() {
 # Usage: merge_results KIND RESULT FILE_PATTERN
 merge_results() {
   local path active_paths=() paused_paths=()
+  # shellcheck disable=SC2231 # $3 is a pattern.
   for path in "$DIRECTORY"/groups/*/$3; do
     if [[ $path == "$DIRECTORY"/groups/paused* ]]; then paused_paths+=("$path"); else active_paths+=("$path"); fi
   done

@@ -54,7 +54,8 @@ read_metrics() {
 kill_leader() {
   local directory
   for directory in "$DATA_DIRECTORY"/*/; do
-    is_running "$directory" && [[ $(read_metrics "$directory") == *$'\nshoal_replica_is_leader 1'* ]] || continue
+    is_running "$directory" || continue
+    [[ $(read_metrics "$directory") == *$'\nshoal_replica_is_leader 1'* ]] || continue
     kill -KILL "$(<"$directory/pid")"
     echo "$EPOCHREALTIME killed $(basename "$directory")"
     return

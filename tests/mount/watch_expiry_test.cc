@@ -204,6 +204,21 @@ TEST_P(WatchExpiryTest, AnUnansweredReadKeepsNoOtherPageAndNoOldSize) {
   ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
 }
 
+TEST_P(WatchExpiryTest, AnUnansweredReadBlocksFewThreadsOfTheWatchdog) {
+  write_file(second_ / "file", std::string(kMiB, '-'));
+  const FileDescriptor file = open_file(first_ / "file", O_RDONLY);
+  for (const off_t offset : {off_t{0}, off_t{kMiB} - 1}) EXPECT_EQ(read_with_sendfile(file, offset, 1), "-");
+  const path threads = path("/proc") / std::to_string(wait_for_watchdog(get_mount_process(first_))) / "task";
+  const auto count_threads = [&] { return std::distance(std::filesystem::directory_iterator(threads), {}); };
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGSTOP), 0);
+  EXPECT_EQ(::posix_fadvise(file.get(), 512 * kKiB, 128 * kKiB, POSIX_FADV_WILLNEED), 0);
+  write_at(open_file(second_ / "file", O_WRONLY), 0, "new");
+  std::this_thread::sleep_for(500ms);
+  EXPECT_LE(count_threads(), 30);
+  ASSERT_EQ(::kill(get_mount_process(first_), SIGCONT), 0);
+  EXPECT_EQ(read_with_sendfile(file, 0, 3), "new");
+}
+
 TEST_P(WatchExpiryTest, ALateTruncationReplyIsRepeatedWithTheNewSize) {
   verify_late_reply([](const FileDescriptor& file) { EXPECT_EQ(get_errno(::ftruncate(file.get(), 3)), 0); });
 }

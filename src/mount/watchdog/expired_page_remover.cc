@@ -28,32 +28,40 @@ void ExpiredPageRemover::update_locked_pages(const WatchdogEntry& entry) {
   std::ignore = kernel_.queue_marker(entry.node_id, kFirstMarkerId - 1);
 }
 
+// From that time on, the mount renews the watch before it answers a READ. The expiry of the renewed watch has
+// its own removal.
+bool ExpiredPageRemover::is_list_current(MonotonicTime expiry_time) const {
+  return update_time_ - kPreparationDelay >= expiry_time;
+}
+
 std::vector<KernelCaller::ByteRange> ExpiredPageRemover::find_valid_ranges(const WatchdogEntry& entry,
+                                                                           MonotonicTime expiry_time,
                                                                            PageRange pages) const {
   PageRanges valid_pages(pages & PageRange(entry.cached_begin, entry.cached_end));
-  // From that time on, the mount renews the watch before it answers a READ.
-  const bool is_list_current = update_time_ - kPreparationDelay >= entry.expiry_time.load();
-  if (const auto locked = locked_pages_.find(entry.node_id); is_list_current && locked != locked_pages_.end())
+  if (const auto locked = locked_pages_.find(entry.node_id);
+      is_list_current(expiry_time) && locked != locked_pages_.end())
     valid_pages -= locked->second;
   std::vector<KernelCaller::ByteRange> ranges;
   for (const PageRange& range : valid_pages) ranges.push_back({range.lower(), length(range)});
   return ranges;
 }
 
-Task<bool> ExpiredPageRemover::try_remove_pages(const WatchdogEntry& entry, PageRange pages) {
-  const std::vector<KernelCaller::ByteRange> ranges = find_valid_ranges(entry, pages);
+Task<bool> ExpiredPageRemover::try_remove_pages(const WatchdogEntry& entry, MonotonicTime expiry_time,
+                                                PageRange pages) {
+  const std::vector<KernelCaller::ByteRange> ranges = find_valid_ranges(entry, expiry_time, pages);
   if (ranges.empty()) co_return true;
   const bool is_removed = co_await kernel_.try_invalidate_pages(entry.node_id, ranges);
-  if (!is_removed && ++blocked_call_count_ == kBlockedCallsPerUpdate) update_locked_pages(entry);
+  if (!is_removed && (!is_list_current(expiry_time) || ++blocked_call_count_ == kBlockedCallsPerUpdate))
+    update_locked_pages(entry);
   co_return is_removed;
 }
 
-Task<> ExpiredPageRemover::remove_unlocked_pages(const WatchdogEntry& entry, std::uint64_t begin,
-                                                 std::uint64_t end) {
+Task<> ExpiredPageRemover::remove_unlocked_pages(const WatchdogEntry& entry, MonotonicTime expiry_time,
+                                                 std::uint64_t begin, std::uint64_t end) {
   if (end - begin <= get_page_size() || kernel_.get_running_call_count() >= kMaxRunningCallCount) co_return;
   const auto remove_part = [&](std::uint64_t part_begin, std::uint64_t part_end) -> Task<bool> {
-    const bool is_removed = co_await try_remove_pages(entry, {part_begin, part_end});
-    if (!is_removed) co_await remove_unlocked_pages(entry, part_begin, part_end);
+    const bool is_removed = co_await try_remove_pages(entry, expiry_time, {part_begin, part_end});
+    if (!is_removed) co_await remove_unlocked_pages(entry, expiry_time, part_begin, part_end);
     co_return is_removed;
   };
   // Most files are short, so the first parts double in length.
@@ -65,14 +73,14 @@ Task<> ExpiredPageRemover::remove_unlocked_pages(const WatchdogEntry& entry, std
   co_await await_all(loop_, std::move(parts));
 }
 
-Task<> ExpiredPageRemover::remove_padded_page(const WatchdogEntry& entry) {
+Task<> ExpiredPageRemover::remove_padded_page(const WatchdogEntry& entry, MonotonicTime expiry_time) {
   const std::uint64_t size = entry.file_size;
   if (size % get_page_size() == 0) co_return;
   const PageRange padding(size, size + 1);
-  const bool is_removed = co_await try_remove_pages(entry, padding);
+  const bool is_removed = co_await try_remove_pages(entry, expiry_time, padding);
   if (is_removed) co_return;
   update_locked_pages(entry);
-  co_await kernel_.invalidate_pages(entry.node_id, find_valid_ranges(entry, padding));
+  co_await kernel_.invalidate_pages(entry.node_id, find_valid_ranges(entry, expiry_time, padding));
 }
 
 }  // namespace shoal

@@ -1,7 +1,7 @@
 // Removes the pages of a file whose watch has expired, although requests keep some locked. For the watchdog.
 //
 // An invalidation waits at the first locked page. Bisection removes the other pages, and leaves calls waiting
-// for each locked one. Once many wait, it skips the pages of the unanswered READs, which are not valid.
+// for each locked one. Once one waits, it skips the pages of the unanswered READs, which are not valid.
 #pragma once
 
 #include <map>
@@ -19,15 +19,19 @@ class ExpiredPageRemover {
   ExpiredPageRemover(EventLoop& loop, KernelCaller& kernel, SharedRequests& requests, int mount_device)
       : loop_(loop), kernel_(kernel), requests_(requests), mount_device_(mount_device) {}
 
-  Task<> remove_unlocked_pages(const WatchdogEntry& entry, std::uint64_t begin, std::uint64_t end);
+  // The watch expired at `expiry_time`, at least kPreparationDelay ago. The entry may have a later one.
+  Task<> remove_unlocked_pages(const WatchdogEntry& entry, MonotonicTime expiry_time, std::uint64_t begin,
+                               std::uint64_t end);
   // Removes the last page if it extends beyond the file's size. Waits for its writeback.
-  Task<> remove_padded_page(const WatchdogEntry& entry);
+  Task<> remove_padded_page(const WatchdogEntry& entry, MonotonicTime expiry_time);
 
  private:
   // Returns false if the invalidation waits. It then continues.
-  Task<bool> try_remove_pages(const WatchdogEntry& entry, PageRange pages);
+  Task<bool> try_remove_pages(const WatchdogEntry& entry, MonotonicTime expiry_time, PageRange pages);
   [[nodiscard]] std::vector<KernelCaller::ByteRange> find_valid_ranges(const WatchdogEntry& entry,
+                                                                       MonotonicTime expiry_time,
                                                                        PageRange pages) const;
+  [[nodiscard]] bool is_list_current(MonotonicTime expiry_time) const;
   void update_locked_pages(const WatchdogEntry& entry);
 
   EventLoop& loop_;

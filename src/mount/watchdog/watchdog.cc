@@ -172,13 +172,13 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
   };
   const auto run_bisection = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
     removals[index].bisection_started = expiry_time;
-    co_await remover.remove_unlocked_pages(memory.entries[index], 0, kUnknownFileSize);
+    co_await remover.remove_unlocked_pages(memory.entries[index], expiry_time, 0, kUnknownFileSize);
     if (!memory.entries[index].size_use.load().has_writable_lease)
       removals[index].padding_removed = std::max(removals[index].padding_removed, expiry_time);
   };
   // The other pages of a writable lease are current until the mount is fenced.
   const auto run_padding_removal = [&](std::size_t index, MonotonicTime expiry_time) -> Task<> {
-    co_await remover.remove_padded_page(memory.entries[index]);
+    co_await remover.remove_padded_page(memory.entries[index], expiry_time);
     removals[index].padding_removed = std::max(removals[index].padding_removed, expiry_time);
   };
   AppendBlocker blocker(loop, kernel, memory.file_system_device);
