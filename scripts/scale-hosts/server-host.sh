@@ -16,7 +16,7 @@ source "$(dirname "${BASH_SOURCE[0]}")/../lib/common.sh"
 readonly DATA_DIRECTORY=$1 LOG_DIRECTORY=$2
 
 is_running() {
-  [[ -e $1/pid ]] && grep -qsF "${1%/}/pid" "/proc/$(<"$1/pid")/cmdline"
+  [[ -e $1/pid ]] && grep -qsF "${1%/}/pid" "/proc/$(tr -cd 0-9 <"$1/pid")/cmdline"
 }
 
 start_servers() {

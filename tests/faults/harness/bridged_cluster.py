@@ -18,13 +18,13 @@ def configure_device(device, host_number, prefix=()):
     commands = [
         "link set lo up",
         f"link set {device} address 02:00:00:00:00:{host_number:02x} addrgenmode none",
-        f"address add 10.77.0.{host_number}/24 dev {device}",
+        f"address add 10.0.0.{host_number}/24 dev {device}",
         f"link set {device} up",
     ]
     # Permanent entries do not count towards the ARP table's limit, which all namespaces share.
     # A packet from a running server may already have created an entry.
     for number in range(1, 140):
-        commands.append(f"neigh replace 10.77.0.{number} lladdr 02:00:00:00:00:{number:02x} dev {device} nud permanent")
+        commands.append(f"neigh replace 10.0.0.{number} lladdr 02:00:00:00:00:{number:02x} dev {device} nud permanent")
     run_command(*prefix, "ip", "-batch", "-", input="\n".join(commands) + "\n")
 
 
@@ -39,7 +39,7 @@ class BridgedCluster(Cluster):
         self.create_volume(server_count)
 
     def get_ip_address(self, name):
-        return f"10.77.0.{get_host_number(name)}"
+        return f"10.0.0.{get_host_number(name)}"
 
     def get_command_prefix(self, name):
         if name not in self.namespaces:
