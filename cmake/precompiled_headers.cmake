@@ -21,7 +21,7 @@ endfunction()
 
 share_precompiled_headers(library_headers shoal_common shoal_runtime shoal_rpc shoal_storage shoal_raft shoal_settings
                           shoal_metrics)
-share_precompiled_headers(message_headers shoal_protocol shoal_routing shoal_namespace shoal_migration shoal_node
+share_precompiled_headers(message_headers shoal_protocol shoal_routing shoal_namespace shoal_migration shoal_history shoal_node
                           shoal_config shoal_admin shoal_fsck shoal_posix shoal_tree shoal_c_api shoal_bench shoal_cli)
 
 # Most compile time of these modules is the instantiation of templates in their own headers.

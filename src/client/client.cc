@@ -33,6 +33,6 @@ Task<> Client::disconnect(Duration timeout) {
 
 RecallHooks& Client::get_recall_hooks() { return session_->leases.recall_hooks; }
 
-const Router& Client::get_router() const { return session_->router; }
+Router& Client::get_router() const { return session_->router; }
 
 }  // namespace shoal

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "client/attribute_conversion.h"
 #include "client/cache/page_lease.h"
-#include "client/data/file_holes.h"
 #include "client/locks/lock_grant.h"
 #include "client/names/directory_moves.h"
 #include "protocol/file_lock_rules.h"
@@ -93,32 +93,12 @@ void Session::record_wide_directory(InodeId directory_id, const pb::Decision& ch
 }
 
 Attributes Session::import_attributes(const pb::Attributes& attributes) {
-  Attributes result{
-      .inode_id = attributes.inode_id(),
-      .mode = attributes.mode(),
-      .uid = attributes.uid(),
-      .gid = attributes.gid(),
-      .link_count = attributes.link_count(),
-      .size = attributes.size(),
-      .hole_size = may_report_holes(attributes) ? attributes.size() - get_stored_size(attributes) : 0,
-      .access_time = access_times.merge_access_time(attributes),
-      .modification_time = attributes.modification_time(),
-      .change_time = attributes.change_time(),
-      .device = attributes.device(),
-      .project_id = attributes.project_id(),
-      .parent_id = attributes.directory().parent_id(),
-      .access_acl = attributes.access_acl(),
-      .default_acl = attributes.default_acl()};
+  Attributes result = to_attributes(attributes);
+  result.access_time = access_times.merge_access_time(attributes);
   if (result.inode_id == root_id) result.parent_id = root_id;
   latest_file_time = std::max(latest_file_time, result.change_time);
-  result.version = get_inode_version(attributes);
-  result.has_open_writes = attributes.stripes().has_open_writes();
-  result.has_writable_pages = attributes.has_writable_pages();
-  if (attributes.directory().has_subdirectory_count())
-    result.subdirectory_count = attributes.directory().subdirectory_count();
   has_seen_project |= result.project_id != kNoProject;
   if (attributes.has_directory()) record_project(result.inode_id, result.project_id);
-  result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;
   if (!result.is_wide) return result;
   result.has_exact_times =
       has_share_lease(attributes.directory(), router.get_incarnation_id(), /*writer_id=*/0);

@@ -8,7 +8,6 @@
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
-namespace {
 
 // /proc is read only to repeat a check of the kernel, or to decide on setuid and setgid where it gives no
 // verdict. Under root squash, the kernel's check of the groups still holds for a thread that is not visible
@@ -34,8 +33,6 @@ Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squa
       .check_scope = CheckScope::kNoInodes};
   return squashes_root ? squash_root(caller) : caller;
 }
-
-}  // namespace
 
 FileSystem::FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                        FileSystemOptions options)

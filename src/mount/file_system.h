@@ -47,6 +47,8 @@ struct FileSystemOptions {
   AccessTimeOptions access_times;
 };
 
+Caller make_caller(const fuse_ctx& context, const RequestFlags& flags, bool squashes_root);
+
 class FileSystem {
  public:
   FileSystem(EventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,

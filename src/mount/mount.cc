@@ -17,6 +17,7 @@
 #include "mount/daemon.h"
 #include "mount/kernel/kernel_session.h"
 #include "mount/mount_metrics.h"
+#include "mount/snapshot/snapshot_session.h"
 #include "rpc/tcp_transport.h"
 
 namespace shoal {
@@ -120,6 +121,8 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     co_return make_error(status.code(), "cannot {} the servers in {}: {}", action,
                          options.config_path.string(), status.error().to_string());
   }
+  if (options.shows_snapshot())
+    co_return co_await serve_snapshot(loop, client, options, squashes_root, report_ready);
   if (options.project_path) SHOAL_CO_TRY(co_await client.select_project(*options.project_path));
   kernel.set_root_inode_number(client.get_root_id());
   client.describe_process(options.mount_point.string());

@@ -56,6 +56,10 @@ constexpr auto kOptionDefinitions = std::to_array<OptionDefinition>({
     {"config", "FILE", "The cluster's client.toml", set_text<&MountOptions::config_path>},
     {"project", "PATH", "Show only this project. It is no security boundary",
      set_text<&MountOptions::project_path>},
+    {"snapshot", "NAME", "Show this snapshot of the project, read-only",
+     set_text<&MountOptions::snapshot_name>},
+    {"at", "TIME", "Show the project as it was at this time of its undo window, read-only",
+     set_text<&MountOptions::snapshot_time>},
     {"ro", "", "Refuse changes with EROFS", set_flag<&MountOptions::is_read_only>},
     {"rw", "", "Allow changes; the default", set_flag<&MountOptions::is_read_only, false>},
     {"allow_other", "", "Let all users of this host use the mount, subject to file permissions",
@@ -162,9 +166,11 @@ std::vector<std::pair<std::string, std::string>> describe_mount_options() {
 std::vector<std::string> make_fuse_options(const MountOptions& options) {
   std::string source = boost::replace_all_copy(options.config_path.string(), "\\", "\\\\");
   boost::replace_all(source, ",", "\\,");
+  // The tree commands take a path on the subtype shoal for one of the live volume.
+  const char* subtype = options.shows_snapshot() ? "subtype=shoal-snapshot" : "subtype=shoal";
   std::vector<std::string> fuse_options = options.kernel_options;
-  fuse_options.insert(fuse_options.end(), {"subtype=shoal", "default_permissions", "fsname=" + source,
-                                           options.is_read_only ? "ro" : "rw"});
+  fuse_options.insert(fuse_options.end(), {subtype, "default_permissions", "fsname=" + source,
+                                           options.is_read_only || options.shows_snapshot() ? "ro" : "rw"});
   if (options.allows_other_users) fuse_options.emplace_back("allow_other");
   if (!options.updates_access_times) fuse_options.emplace_back("noatime");
   return fuse_options;

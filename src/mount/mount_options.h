@@ -14,9 +14,13 @@
 namespace shoal {
 
 struct MountOptions {
+  [[nodiscard]] bool shows_snapshot() const { return snapshot_name || snapshot_time; }
+
   std::filesystem::path config_path;
   std::filesystem::path mount_point;
   std::optional<std::string> project_path;
+  std::optional<std::string> snapshot_name;
+  std::optional<std::string> snapshot_time;
   std::filesystem::path log_path;  // Empty: stderr in the foreground, otherwise syslog.
   std::string metrics_address;     // Empty: no metrics.
   Duration connect_timeout = 10s;

@@ -28,6 +28,12 @@ Result<std::string> get_acl_value(const Attributes& inode, std::string_view name
   return encode_acl(acl);
 }
 
+Result<std::string> get_user_value(const AttributeList& attributes, std::string_view name) {
+  const auto attribute = std::ranges::find(attributes, name, &AttributeList::value_type::first);
+  if (attribute == attributes.end()) return ErrorCode::kNoAttribute;
+  return attribute->second;
+}
+
 Result<AttributeChanges> make_acl_change(const Caller& caller, const Attributes& inode, std::string_view name,
                                          std::string_view value) {
   if (S_ISLNK(inode.mode)) return Error{ErrorCode::kUnsupported, "a symbolic link has no ACL"};
@@ -57,15 +63,24 @@ Task<Result<std::string>> get_extended_attribute(Client& client, const Caller& c
     if (is_acl_name(name)) co_return get_acl_value(inode, name);
     SHOAL_CO_TRY(check_access(caller, inode, R_OK));
   }
-  SHOAL_CO_ASSIGN(auto attributes, co_await client.get_extended_attributes(inode_id));
-  const auto attribute = std::ranges::find(attributes, name, &std::pair<std::string, std::string>::first);
-  if (attribute == attributes.end()) co_return ErrorCode::kNoAttribute;
-  co_return std::move(attribute->second);
+  SHOAL_CO_ASSIGN(const auto attributes, co_await client.get_extended_attributes(inode_id));
+  co_return get_user_value(attributes, name);
+}
+
+Result<std::string> get_extended_attribute(const Caller& caller, const Attributes& inode,
+                                           const AttributeList& attributes, std::string_view name) {
+  if (is_acl_name(name)) return get_acl_value(inode, name);
+  SHOAL_TRY(check_access(caller, inode, R_OK));
+  return get_user_value(attributes, name);
 }
 
 Task<Result<std::string>> list_extended_attributes(Client& client, InodeId inode_id) {
   SHOAL_CO_ASSIGN(const auto attributes, co_await client.get_extended_attributes(inode_id));
   SHOAL_CO_ASSIGN(const Attributes inode, co_await client.get_permissions(inode_id));
+  co_return list_extended_attributes(inode, attributes);
+}
+
+std::string list_extended_attributes(const Attributes& inode, const AttributeList& attributes) {
   std::string names;
   for (const auto& [name, value] : attributes) {
     if (name.starts_with(kUserPrefix) && check_attribute_name(name)) names.append(name).push_back('\0');
@@ -73,7 +88,7 @@ Task<Result<std::string>> list_extended_attributes(Client& client, InodeId inode
   // Programs copy attributes in this order, and an ACL can remove the permission to set the others.
   if (!inode.access_acl.empty()) names.append(kAccessAclName).push_back('\0');
   if (!inode.default_acl.empty()) names.append(kDefaultAclName).push_back('\0');
-  co_return names;
+  return names;
 }
 
 // As on Linux, an ACL ignores `flags`, and removing one that does not exist succeeds.

@@ -14,6 +14,11 @@ Task<Result<std::string>> get_extended_attribute(Client& client, const Caller& c
                                                  std::string name);
 // Returns the names, each followed by a NUL.
 Task<Result<std::string>> list_extended_attributes(Client& client, InodeId inode_id);
+// The same two for an inode that the caller has read.
+using AttributeList = std::vector<std::pair<std::string, std::string>>;
+Result<std::string> get_extended_attribute(const Caller& caller, const Attributes& inode,
+                                           const AttributeList& attributes, std::string_view name);
+std::string list_extended_attributes(const Attributes& inode, const AttributeList& attributes);
 // Removes the attribute if `value` is absent. `flags` are those of setxattr(2).
 Task<Status> set_extended_attribute(Client& client, const Caller& caller, ChangedInode inode,
                                     std::string name, std::optional<std::string> value, int flags);

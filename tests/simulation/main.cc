@@ -102,6 +102,14 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"ConfirmWrites", kConfirmWrites},
           {"WaitOutEvictedCaches", kWaitOutEvictedCaches},
           {"LockAncestors", kLockAncestors},
+          {"VersionAtCommitTimestamp", kVersionAtCommitTimestamp},
+          {"SendSetClock", kSendSetClock},
+          {"LogRouterClock", kLogRouterClock},
+          {"RaiseClockBeforeSnapshotRead", kRaiseClockBeforeSnapshotRead},
+          {"WaitForSnapshotIntents", kWaitForSnapshotIntents},
+          {"KeepSnapshotBlobs", kKeepSnapshotBlobs},
+          {"CheckRetention", kCheckRetention},
+          {"MoveRetention", kMoveRetention},
           {"FenceChunkBeforeRead", kFenceChunkBeforeRead}};
 }
 

@@ -98,6 +98,14 @@ enum class SafetyRule : std::uint8_t {
   kRefuseShortLeaseDuringChange,
   kDiscardOvertakenShortLease,
   kRecallMissingNames,
+  kVersionAtCommitTimestamp,
+  kSendSetClock,
+  kLogRouterClock,
+  kRaiseClockBeforeSnapshotRead,
+  kWaitForSnapshotIntents,
+  kKeepSnapshotBlobs,
+  kCheckRetention,
+  kMoveRetention,
 };
 
 inline SafetyRule disabled_safety_rule = SafetyRule::kNone;

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "mount/kernel/blocking_reply.h"
+#include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/init_flags.h"
 #include "mount/operations/operation_table.h"
 #include "mount/syncfs/block_mount.h"
@@ -41,17 +42,7 @@ KernelSession::~KernelSession() {
 
 Status KernelSession::mount_session(const std::filesystem::path& mount_point,
                                     const std::vector<std::string>& options) {
-  fuse_args arguments = {};
-  fuse_opt_add_arg(&arguments, "shoal");
-  for (const std::string& option : options) fuse_opt_add_arg(&arguments, ("-o" + option).c_str());
-  const fuse_lowlevel_ops operations = make_operation_table();
-  session_ = fuse_session_new(&arguments, &operations, sizeof(operations), this);
-  fuse_opt_free_args(&arguments);
-  if (session_ == nullptr)
-    return make_error(ErrorCode::kInvalidArgument, "libfuse refused the options {}", fmt::join(options, ","));
-  if (fuse_session_mount(session_, mount_point.c_str()) == 0) return {};
-  return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
-                    mount_point.string());
+  return mount_fuse_session(mount_point, options, make_operation_table(), this, session_);
 }
 
 Status KernelSession::mount_block_session(const MountOptions& options) {

@@ -27,6 +27,10 @@ class RequestGate {
                                    RecordQueues::Ticket* ticket = nullptr);
   RecordQueues::Ticket make_ticket() { return RecordQueues::Ticket(queues_); }
 
+  // For a transaction that blocks a request: starts its recovery if it has done so for too long, and
+  // otherwise returns the remaining time.
+  std::optional<Duration> check_grace_period(const pb::Transaction& transaction);
+
   // Proposes a Resolve request. A waiting Prepare follows it into the log, and so shares its sync.
   Task<Status> propose_resolutions(const pb::SetRequest& request);
 
@@ -46,8 +50,6 @@ class RequestGate {
   [[nodiscard]] std::optional<Blocker> apply_bypass(const pb::SetRequest& request, Blocker blocker) const;
   // True if a waiter for the lock on `key` waits for `transaction` or for a recovery.
   [[nodiscard]] bool may_pass_waiters(const std::string& key, const pb::Transaction& transaction) const;
-  // Starts the recovery of a transaction that has blocked for too long. Otherwise returns the remaining time.
-  std::optional<Duration> check_grace_period(const pb::Transaction& transaction);
   void start_recovery(const pb::Transaction& transaction);
   Task<> recover(pb::Transaction transaction);
   Task<> recover_abandoned_transactions();

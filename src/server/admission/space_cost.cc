@@ -8,6 +8,7 @@
 #include "server/gc/closed_file_collector.h"
 #include "server/service/operation.h"
 #include "server/service/record_prefetch.h"
+#include "state/history/versions.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/entries.h"
 #include "state/namespace/extents.h"
@@ -24,16 +25,33 @@ constexpr std::int64_t kNameOverheadBytes = 48;
 // A removal or a lease's change may always copy this much more than it frees.
 constexpr std::int64_t kMaxUnlimitedCopyBytes = 8 * kKiB;
 
-std::int64_t measure_read_set(SetState& state, const pb::SetCommand& command) {
+struct ReadSetSize {
+  std::int64_t record_bytes = 0;
+  std::int64_t version_bytes = 0;  // That a change of all these records adds to the history.
+};
+
+ReadSetSize measure_read_set(SetState& state, const pb::SetCommand& command) {
   const std::vector<std::string> read_keys = get_read_set(state, command).list_keys();
   absl::flat_hash_set<std::string> keys(read_keys.begin(), read_keys.end());
   for (std::string& key : list_inode_keys(state, read_keys)) keys.insert(std::move(key));
-  std::int64_t byte_count = 0;
+  ReadSetSize size;
   for (const std::string& key : keys) {
-    if (const Result<std::optional<std::string_view>> value = state.store.find(key))
-      byte_count += std::ssize(value->value_or(""));
+    const Result<std::optional<std::string_view>> value = state.store.find(key);
+    if (!value || !value->has_value()) continue;
+    size.record_bytes += std::ssize(**value);
+    if (!state.retentions.empty())
+      size.version_bytes += static_cast<std::int64_t>(estimate_version_size(state, key, **value));
   }
-  return byte_count;
+  return size;
+}
+
+// A removal frees nothing that a snapshot keeps, so it is admitted as any other growth of the index.
+void charge_versions(std::int64_t version_bytes, SpaceCost& cost) {
+  if (version_bytes == 0 || cost.space_class == SpaceClass::kCompletion ||
+      cost.space_class == SpaceClass::kNewData)
+    return;
+  if (cost.space_class != SpaceClass::kWriteback) cost.space_class = SpaceClass::kRewrite;
+  cost.growth_bytes += version_bytes;
 }
 
 bool adds_inode_or_link(const pb::Step* step) {
@@ -78,7 +96,8 @@ std::int64_t estimate_data_bytes(const pb::SetRequest& request, std::span<const 
 }
 
 SpaceCost estimate_space_cost(const pb::SetCommand& command, const SpaceContext& context) {
-  SpaceCost cost{.record_bytes = kEntryOverheadBytes + measure_read_set(context.state, command)};
+  const ReadSetSize size = measure_read_set(context.state, command);
+  SpaceCost cost{.record_bytes = kEntryOverheadBytes + size.record_bytes};
   const pb::SetRequest& request = command.request();
   if (const MaintenanceOperation* maintenance = find_maintenance_operation(command)) {
     cost.space_class = maintenance->space_class;
@@ -89,6 +108,7 @@ SpaceCost estimate_space_cost(const pb::SetCommand& command, const SpaceContext&
     if (operation->needs_retry_id) cost.space_class = SpaceClass::kRewrite;
     if (!context.payloads.empty()) cost.space_class = SpaceClass::kNewData;
     if (operation->classify_space != nullptr) operation->classify_space(request, context, cost);
+    charge_versions(size.version_bytes, cost);
   }
   if (cost.space_class == SpaceClass::kNewData || cost.space_class == SpaceClass::kWriteback)
     cost.data_bytes = estimate_data_bytes(request, context.payloads);
@@ -132,7 +152,9 @@ void classify_write(const pb::SetRequest& request, std::uint32_t offset, const S
   const auto [inode_id, chunk_index] = get_written_chunk(request);
   const auto end = static_cast<std::uint32_t>(offset + context.payloads.front().size());
   std::uint32_t hole_size = end - offset;
-  if (const Result<std::optional<pb::Chunk>> chunk = find_chunk(context.state, inode_id, chunk_index)) {
+  const Result<bool> is_retained = has_retained_blob(context.state, {inode_id, chunk_index});
+  if (const Result<std::optional<pb::Chunk>> chunk = find_chunk(context.state, inode_id, chunk_index);
+      chunk && is_retained && !*is_retained) {
     for (const Interval& stored :
          get_rewritten_ranges(chunk->value_or(pb::Chunk()), RewriteMode::kCompaction))
       hole_size -= std::clamp(stored.end, offset, end) - std::clamp(stored.begin, offset, end);

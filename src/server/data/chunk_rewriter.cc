@@ -2,6 +2,7 @@
 
 #include "routing/chunk_content.h"
 #include "server/service/record_reads.h"
+#include "state/history/versions.h"
 #include "state/namespace/file_data.h"
 
 namespace shoal {
@@ -123,6 +124,8 @@ Task<Result<std::optional<pb::Chunk>>> ChunkRewriter::find_rewritable_chunk(Chun
     if (chunk->extents_size() < kMaxExtentCount) co_return std::nullopt;
     co_return chunk;
   }
+  SHOAL_CO_ASSIGN(const bool is_retained, has_retained_blob(state, chunk_id));
+  if (is_retained) co_return std::nullopt;
   absl::btree_set<std::string> blob_keys;
   for (const pb::Extent& extent : chunk->extents()) blob_keys.insert(make_blob_key(slot, extent.blob_id()));
   keys.assign(blob_keys.begin(), blob_keys.end());
@@ -161,7 +164,8 @@ Task<Status> ChunkRewriter::rewrite_chunk(ChunkId chunk_id, RewriteMode mode, Ti
   if (!chunk) co_return {};
   const std::vector<Interval> ranges = get_rewritten_ranges(*chunk, mode);
   const std::int64_t required_bytes = estimate_stored_bytes(sum_lengths(ranges));
-  const bool adds_data = ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
+  SHOAL_CO_ASSIGN(const bool is_retained, has_retained_blob(context_.state, chunk_id));
+  const bool adds_data = is_retained || ranges != get_rewritten_ranges(*chunk, RewriteMode::kCompaction);
   SpaceCost cost{.space_class = SpaceClass::kChunkCopy, .data_bytes = required_bytes};
   std::optional<SpaceGate::Reservation> reservation;
   if (!adds_data) reservation = space_gate_.try_reserve(cost);

@@ -105,8 +105,9 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   if (!inode) {
     // The inode was removed after its record had been read.
     if (record.empty()) co_return {};
-    SHOAL_CO_TRY(
-        co_await trim_chunks(trim, IntervalSet(parse_record<pb::StripeState>(record).reserved_bounds())));
+    const auto removed_stripes = parse_record<pb::StripeState>(record);
+    trim.set_unlinked_at(removed_stripes.unlinked_at());
+    SHOAL_CO_TRY(co_await trim_chunks(trim, IntervalSet(removed_stripes.reserved_bounds())));
     command.mutable_collect_garbage()->add_keys(make_key(Table::kTruncated, inode_id));
     // Each command removes a part of the block map, and the last one the record.
     for (Urgency urgency = Urgency::kDeferred; context_.state.owns(get_slot(inode_id));
@@ -125,7 +126,6 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
   SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes)));
-  command.mutable_request()->set_clock(context_.router.get_clock());
   command.mutable_finish_truncation()->set_inode_id(inode_id);
   command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));

@@ -12,6 +12,8 @@ Status read_state(const pb::SetRequest& /*request*/, const ReadContext& context)
   if (context.moves.get_outgoing()) *description.mutable_outgoing_move() = *context.moves.get_outgoing();
   description.set_intent_count(context.state.transactions.get_intents().size());
   description.set_decision_count(context.state.transactions.get_decisions().size());
+  for (const auto& [project_id, retention] : context.state.retentions.get_all())
+    description.add_history_project_ids(project_id);
   if (!context.state.get_incarnation().is_fenced()) return {};
   for (const auto& [set_id, clock] : context.state.witnessed_clocks.get_clocks()) {
     pb::SetClock& set_clock = *description.add_witnessed_clocks();

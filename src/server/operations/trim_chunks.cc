@@ -21,6 +21,7 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
+  const RetentionTable::Backdating backdating(context.state.retentions, request.trim_chunks().unlinked_at());
   return trim_chunks(context.state, request.trim_chunks(), get_request_slots(request));
 }
 

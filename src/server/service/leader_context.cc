@@ -1,5 +1,6 @@
 #include "server/service/leader_context.h"
 
+#include "base/common/safety_rule.h"
 #include "rpc/message_codec.h"
 #include "server/legacy/unrepaired_revival.h"
 #include "state/namespace/blockers.h"
@@ -32,6 +33,11 @@ LeaderContext::LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated
       router(transport, volume_layout, {.request_timeout = kPeerRequestTimeout}),
       command_applied(loop) {
   router.enable_relays();
+  publish_clock();
+}
+
+void LeaderContext::publish_clock() {
+  if (is_enforced(SafetyRule::kSendSetClock)) router.observe_clock(state.get_clock());
 }
 
 bool LeaderContext::is_ownership_verified() {
@@ -84,6 +90,10 @@ Task<pb::SetResponse> LeaderContext::propose(pb::SetCommand& command, std::vecto
 
 Future<Result<std::any>> LeaderContext::start_proposal(pb::SetCommand& command, std::vector<Bytes> payloads,
                                                        Urgency urgency, MonotonicTime deadline) {
+  // The command may follow from another set's reply, and a snapshot must not have it without its cause.
+  if (router.get_clock() > std::max(state.get_clock(), command.request().clock()) &&
+      is_enforced(SafetyRule::kLogRouterClock))
+    command.mutable_request()->set_clock(router.get_clock());
   command.set_agreed_time(log.get_agreed_time_ns());
   command.set_version(kCommandVersion);
   command.set_revival_version(log.get_revival_version());

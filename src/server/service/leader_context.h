@@ -18,6 +18,9 @@ struct LeaderContext {
   LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
                 VolumeLayout& volume_layout);
 
+  // Makes the router's requests carry the set's clock, so that their effects follow its commands.
+  void publish_clock();
+
   // False from a revival until the log records that no other set owns a slot that the state has.
   [[nodiscard]] bool is_ownership_verified();
   Task<> wait_for_verified_ownership();

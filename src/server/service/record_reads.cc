@@ -76,11 +76,16 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     SHOAL_CO_ASSIGN(chunk, find_chunk(state, request.inode_id(), request.chunk_index()));
   }
   if (!chunk) co_return {};
-  reply.response.set_chunk_epoch(chunk->data_epoch());
+  co_return co_await read_extents(state.store, *chunk, request, reply);
+}
+
+Task<Status> read_extents(Store& store, const pb::Chunk& chunk, const pb::ReadChunk& request,
+                          SetReply& reply) {
+  reply.response.set_chunk_epoch(chunk.data_epoch());
 
   pb::BlobRangeList blobs;
   std::uint32_t byte_count = 0;
-  for (const pb::Extent& extent : chunk->extents()) {
+  for (const pb::Extent& extent : chunk.extents()) {
     const std::uint32_t begin = std::max(extent.offset(), request.offset());
     const std::uint32_t end =
         std::min(extent.offset() + extent.length(), request.offset() + request.length());
@@ -94,7 +99,7 @@ Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply&
     byte_count += end - begin;
   }
   if (!request.returns_blob_ranges() || byte_count < request.min_referenced_bytes())
-    co_return co_await read_blobs(state.store, blobs, reply.payloads);
+    co_return co_await read_blobs(store, blobs, reply.payloads);
   *reply.response.mutable_blob_ranges() = std::move(blobs);
   co_return {};
 }

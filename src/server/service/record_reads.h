@@ -18,6 +18,9 @@ void add_attribute_reads(const SetState& state, InodeId inode_id, ReadSet& reads
 Status read_attributes(SetState& state, InodeId inode_id, pb::Outcome& outcome);
 
 Task<Status> read_chunk(SetState& state, const pb::ReadChunk& request, SetReply& reply);
+// As read_chunk, for a record that the caller has read without suspending since.
+Task<Status> read_extents(Store& store, const pb::Chunk& chunk, const pb::ReadChunk& request,
+                          SetReply& reply);
 // Appends one payload for each range. Blobs are immutable, so any member may call it.
 Task<Status> read_blobs(Store& store, const pb::BlobRangeList& blobs, std::vector<Bytes>& payloads);
 

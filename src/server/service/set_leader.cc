@@ -49,6 +49,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
 }
 
 void SetLeader::handle_applied_command() {
+  context.publish_clock();
   context.command_applied.notify_all();
   file_uses.handle_applied_command();
   leases.handle_applied_command();

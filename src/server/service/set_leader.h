@@ -17,6 +17,8 @@
 #include "server/gc/chunk_collector.h"
 #include "server/gc/closed_file_collector.h"
 #include "server/gc/garbage_collector.h"
+#include "server/history/catalog_ticker.h"
+#include "server/history/history_collector.h"
 #include "server/leases/file_watch_manager.h"
 #include "server/leases/heartbeat_relay.h"
 #include "server/leases/lease_manager.h"
@@ -83,6 +85,8 @@ class SetLeader {
   PendingAppends pending_appends{context};
   ChunkCollector chunk_collector;
   ClosedFileCollector closed_files;
+  HistoryCollector history_collector{context};
+  CatalogTicker catalog_ticker{context};
   UsageReporter usage_reporter{context, closed_files};
   SpaceGate space_gate{context, closed_files, usage_reporter};
   FileWatchManager file_watches;

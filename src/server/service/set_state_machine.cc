@@ -50,6 +50,7 @@ void SetStateMachine::apply(const pb::SetCommand& command, std::span<const std::
   for (const pb::LeaseRelease& release : command.request().lease_releases())
     state_.lease_records.apply_release(get_sender_id(command.request()), release);
   const Status status = run_command(context);
+  versioning_store_.finish_command();
   if (store_.has_failed()) {
     response.Clear();
     return set_status(*response.mutable_outcome(), ErrorCode::kUnavailable);

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "server/service/operation.h"
+#include "state/history/versioning_store.h"
 #include "state/migration/change_log.h"
 #include "state/migration/move_state.h"
 #include "state/namespace/inode_counting_store.h"
@@ -16,7 +17,10 @@ namespace shoal {
 class SetStateMachine {
  public:
   SetStateMachine(SetId set_id, Store& store)
-      : counting_store_(store), store_(counting_store_), state_(set_id, store_), moves_(state_, store_) {}
+      : counting_store_(store),
+        store_(counting_store_),
+        state_(set_id, versioning_store_),
+        moves_(state_, store_) {}
 
   Status load();
   // Requires an empty `response`. If a read fails, its outcome is kUnavailable and the store saves nothing of
@@ -34,6 +38,7 @@ class SetStateMachine {
 
   InodeCountingStore counting_store_;
   ChangeLoggingStore store_;
+  VersioningStore versioning_store_{store_, state_.retentions};
   SetState state_;
   MoveState moves_;
 };

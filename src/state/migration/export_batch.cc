@@ -81,6 +81,8 @@ Status add_handoff(SetState& state, pb::ImportBatch& batch) {
     handoff.mutable_counters()->set_clock(read_big_endian<Timestamp>(*handoff_time, sizeof(std::uint64_t)));
   for (const std::uint64_t client_id : state.evicted_clients.get_ids())
     handoff.add_evicted_client_ids(client_id);
+  for (const auto& [project_id, retention] : state.retentions.get_all())
+    *handoff.add_retentions() = retention;
   for (auto [pin_id, pin] : state.pins.get_all()) {
     const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));
     *pin.mutable_slots() = slots.to_slot_list();

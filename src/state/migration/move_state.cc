@@ -351,6 +351,7 @@ Status MoveState::import_records(const pb::ImportBatch& batch) {
 Status MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff) {
   state_.raise_counters(handoff.counters());
   for (const pb::ListingPin& pin : handoff.pins()) state_.pins.add(pin);
+  state_.retentions.merge_handoff(handoff.retentions(), /*owns_slots=*/!state_.get_owned_slots().empty());
   if (is_enforced(SafetyRule::kMoveEvictions)) {
     for (const std::uint64_t client_id : handoff.evicted_client_ids())
       state_.evicted_clients.add_client(client_id);

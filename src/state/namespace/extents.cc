@@ -74,6 +74,7 @@ void write_payload(SetState& state, ChunkId chunk_id, pb::Chunk& chunk, Interval
   extent.set_offset(range.begin);
   extent.set_length(range.end - range.begin);
   extent.set_blob_id(state.allocate_id());
+  if (!state.retentions.empty()) extent.set_snapshot_epoch(state.retentions.get_change_epoch());
   state.store.put_blob(make_blob_key(get_chunk_slot(chunk_id), extent.blob_id()), 0);
   for (int index = extents.size() - 1; index > 0 && extents[index - 1].offset() > range.begin; --index) {
     extents.SwapElements(index - 1, index);

@@ -10,7 +10,14 @@ namespace {
 
 Status collect_orphan(SetState& state, const std::string& key) {
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, parse_inode_id(key)));
-  if (inode && inode->attributes().link_count() == 0) SHOAL_TRY(remove_file(state, *std::move(inode)));
+  if (inode && inode->attributes().link_count() == 0) {
+    // A snapshot between the unlink and now has no name for the file, and must not keep its content.
+    const auto unlinked_at = read_big_endian<Timestamp>(key, 1);
+    const RetentionTable::Backdating backdating(state.retentions, unlinked_at);
+    if (inode->attributes().has_stripes() && !state.retentions.empty())
+      inode->mutable_attributes()->mutable_stripes()->set_unlinked_at(unlinked_at);
+    SHOAL_TRY(remove_file(state, *std::move(inode)));
+  }
   state.store.remove(key);
   return {};
 }

@@ -105,6 +105,10 @@ InodeId parse_inode_id(std::string_view key) {
 
 std::optional<std::size_t> find_slot_offset(Table table) {
   switch (table) {
+    case Table::kChunkVersion:
+    case Table::kInodeVersion:
+    case Table::kNarrowEntryVersion:
+    case Table::kSnapshotCatalog:
     case Table::kBlob:
     case Table::kBlockRange:
     case Table::kChunk:
@@ -121,6 +125,10 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kIntent:
     case Table::kTruncated:
       return 1;
+    case Table::kVersionIndex:
+      return 1 + sizeof(InodeId) + sizeof(std::uint32_t);
+    case Table::kWideEntryVersion:
+    case Table::kHistorySize:
     case Table::kRemovedEntry:
     case Table::kOrphan:
     case Table::kWideEntry:

@@ -17,7 +17,14 @@ constexpr std::uint32_t kSetFormatVersion = 1;
 
 // The first byte of a key.
 enum class Table : char {
-  // Records that belong to a slot and move with it.
+  // Records that belong to a slot and move with it. state/history/versions.h describes the first six.
+  kChunkVersion = '1',
+  kInodeVersion = '2',
+  kNarrowEntryVersion = '3',
+  kWideEntryVersion = '4',
+  kVersionIndex = '5',
+  kHistorySize = '6',
+  kSnapshotCatalog = '7',     // project id -> SnapshotCatalog
   kBlob = kBlobKeyPrefix,     // slot, blob id -> blob
   kBlockRange = 'b',          // inode id, end block -> first block
   kChunk = 'c',               // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
@@ -49,6 +56,7 @@ enum class Table : char {
   kInodeCount = 'N',     // -> InodeCount
   kOutgoingMove = 'O',   // -> OutgoingMove
   kListingPin = 'P',     // directory id, listing id -> ListingPin
+  kRetention = 'R',      // project id -> Retention
   kMoveChecksum = 'S',   // -> MoveChecksum
   kDirectoryTime = 'T',  // directory id -> timestamp of this set's last change of the wide directory
   kAbsentKey = 'V',      // -> the last argument of record_absence
@@ -56,7 +64,14 @@ enum class Table : char {
 };
 
 // In key order.
-constexpr std::array kSlotTables = {Table::kBlob,
+constexpr std::array kSlotTables = {Table::kChunkVersion,
+                                    Table::kInodeVersion,
+                                    Table::kNarrowEntryVersion,
+                                    Table::kWideEntryVersion,
+                                    Table::kVersionIndex,
+                                    Table::kHistorySize,
+                                    Table::kSnapshotCatalog,
+                                    Table::kBlob,
                                     Table::kBlockRange,
                                     Table::kChunk,
                                     Table::kDecision,

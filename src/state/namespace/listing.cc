@@ -18,12 +18,6 @@ constexpr std::uint64_t kSampleSize = 64;
 
 constexpr std::size_t kMaxCachedNameBytes = 256 * kKiB;
 
-void add_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& entry) {
-  page.mutable_names()->append(name).push_back('\0');
-  page.add_inode_ids(entry.inode_id());
-  page.add_file_types(entry.file_type());
-}
-
 bool is_in_page(const EntryKeyParts& parts, const pb::ListingPage& page) {
   return !page.has_next_cursor() || is_before(parts, page.next_cursor());
 }
@@ -91,7 +85,7 @@ Status list_unchanged_entries(SetState& state, const pb::ListWideDirectory& requ
   }
   SHOAL_TRY(scan_page(state, Table::kWideEntry, request, slots, page,
                       [&](std::string_view key, const pb::Entry& entry) {
-                        add_entry(page, parse_entry_key(key).name, entry);
+                        add_listed_entry(page, parse_entry_key(key).name, entry);
                       }));
   if (page.names().size() <= kMaxCachedNameBytes) state.recent_listing_pages[page_key] = page;
   return {};
@@ -114,16 +108,22 @@ Status list_pinned_entries(SetState& state, const pb::ListWideDirectory& request
   SHOAL_TRY(scan_page(state, request.is_narrow() ? Table::kNarrowEntry : Table::kWideEntry, request, slots,
                       page, [&](std::string_view key, const pb::Entry& entry) {
                         if (entry.created_at() <= request.timestamp())
-                          add_entry(page, parse_entry_key(key).name, entry);
+                          add_listed_entry(page, parse_entry_key(key).name, entry);
                       }));
   for (const auto& [key, entry] : removed_entries) {
     if (const EntryKeyParts parts = parse_entry_key(key); is_in_page(parts, page))
-      add_entry(page, parts.name, entry);
+      add_listed_entry(page, parts.name, entry);
   }
   return {};
 }
 
 }  // namespace
+
+void add_listed_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& entry) {
+  page.mutable_names()->append(name).push_back('\0');
+  page.add_inode_ids(entry.inode_id());
+  page.add_file_types(entry.file_type());
+}
 
 EntryKeyParts to_key_parts(InodeId directory_id, const pb::ListingCursor& cursor) {
   return {directory_id, cursor.hash(), cursor.name()};
@@ -170,7 +170,7 @@ Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb:
   }
   SHOAL_TRY(scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
                         [&](std::string_view key, std::string_view value) {
-                          add_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
+                          add_listed_entry(page, parse_entry_key(key).name, parse_record<pb::Entry>(value));
                           return true;
                         }));
   if (std::cmp_greater_equal(page.inode_ids_size(), directory.directory().entry_count())) return {};

@@ -5,6 +5,8 @@
 
 namespace shoal {
 
+void add_listed_entry(pb::ListingPage& page, std::string_view name, const pb::Entry& entry);
+
 EntryKeyParts to_key_parts(InodeId directory_id, const pb::ListingCursor& cursor);
 pb::ListingCursor to_cursor(const EntryKeyParts& parts);
 bool is_before(const EntryKeyParts& parts, const pb::ListingCursor& cursor);

@@ -42,6 +42,7 @@ Status SetState::load() {
   SHOAL_TRY(pins.load());
   SHOAL_TRY(evicted_clients.load());
   SHOAL_TRY(witnessed_clocks.load());
+  SHOAL_TRY(retentions.load());
   SHOAL_TRY(lease_records.load_proxy_clients());
   retry_sequence_bounds = decltype(retry_sequence_bounds)(kRetrySequenceCacheSize);
   directory_versions.reset(get_clock());
@@ -119,6 +120,8 @@ Status SetState::set_incarnation(const pb::SetIncarnation& request) {
     }
   }
   counters_.set_last_id(std::max(counters_.last_id(), request.min_last_id()));
+  if (identity_.has_lost_after()) retentions.record_loss(identity_.lost_after());
+  if (identity_.has_uncertain_after()) retentions.record_loss(identity_.uncertain_after());
   if (!next.is_fenced()) {
     identity_.clear_lost_after();
     identity_.clear_uncertain_after();

@@ -15,6 +15,7 @@
 #include "state/namespace/lease_marks.h"
 #include "state/namespace/lease_records.h"
 #include "state/namespace/listing_pins.h"
+#include "state/namespace/retention_table.h"
 #include "state/namespace/slot_growth.h"
 #include "state/namespace/transaction_table.h"
 #include "state/namespace/witnessed_clocks.h"
@@ -81,6 +82,7 @@ class SetState {
   EvictedClients evicted_clients{store};
   WitnessedClocks witnessed_clocks{store};
   UsageTable project_usage{store};
+  RetentionTable retentions{store, counters_};
   DirectoryVersions directory_versions;
   absl::btree_map<InodeId, pb::Widening> widening_directories;
 

@@ -109,6 +109,14 @@ Status check_directory_step(SetState& state, InodeId directory_id, StepContext& 
   return {};
 }
 
+Status check_no_snapshots(SetState& state, const pb::Attributes& directory) {
+  if (!is_project_root(directory)) return {};
+  SHOAL_ASSIGN(const auto catalog, get_record_or_default<pb::SnapshotCatalog>(
+                                       state.store, make_key(Table::kSnapshotCatalog, directory.inode_id())));
+  if (catalog.snapshots().empty() && !has_policy(catalog)) return {};
+  return Error{ErrorCode::kBusy, "the project has a snapshot, a schedule or an undo window"};
+}
+
 Status check_link_step(SetState& state, const pb::Step& step, StepContext& context) {
   const bool is_added = step.has_add_link();
   const InodeId inode_id = is_added ? step.add_link() : step.drop_link();
@@ -228,6 +236,7 @@ Status check_step(SetState& state, const pb::Step& step, StepContext& context) {
       return {};
     case pb::Step::kRemoveDirectory:
       SHOAL_TRY(check_directory_step(state, step.remove_directory(), context));
+      SHOAL_TRY(check_no_snapshots(state, context.outcome.attributes()));
       return context.outcome.attributes().directory().entry_count() == 0 ? Status() : ErrorCode::kNotEmpty;
     case pb::Step::kAddLink:
     case pb::Step::kDropLink:

@@ -109,6 +109,8 @@ Status resolve_intents(SetState& state, const pb::Resolve& request) {
         SHOAL_TRY(keep_counted_change(state, intent));
         continue;
       }
+      const RetentionTable::Backdating backdating(
+          state.retentions, is_enforced(SafetyRule::kVersionAtCommitTimestamp) ? resolution.timestamp() : 0);
       pb::Outcome unused_outcome;
       StepContext context{.outcome = unused_outcome};
       SHOAL_TRY(apply_step(state, intent.step(), context, resolution.timestamp()));

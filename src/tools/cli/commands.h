@@ -26,6 +26,7 @@ void add_fsck_command(CLI::App& parent);
 void add_rebalance_command(CLI::App& parent);
 void add_locate_command(CLI::App& parent);
 void add_project_commands(CLI::App& parent);
+void add_snapshot_commands(CLI::App& parent);
 void add_membership_commands(CLI::App& parent);
 void add_config_membership_commands(CLI::App& parent);
 void add_safe_to_stop_command(CLI::App& parent);

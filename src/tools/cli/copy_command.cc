@@ -1,6 +1,8 @@
 #include "base/common/escape.h"
+#include "mount/snapshot/snapshot_selection.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/tree/tree_command.h"
+#include "tools/tree/snapshot_source.h"
 #include "tools/tree/volume_endpoints.h"
 
 namespace shoal {
@@ -14,11 +16,13 @@ struct CopyOptions : TreeOptions {
 
   std::string source;
   std::string destination;
+  std::optional<std::string> snapshot_name;
+  std::optional<std::string> snapshot_time;
   bool resumes = false;
   bool overwrites = false;
 };
 
-using CopyLocation = std::variant<tree::VolumeLocation, tree::HostLocation>;
+using CopyLocation = std::variant<tree::VolumeLocation, tree::HostLocation, tree::SnapshotLocation>;
 
 Task<Result<CopyLocation>> resolve_operand(TreeCommand& command, const CopyOptions& options,
                                            const std::string& text) {
@@ -30,6 +34,19 @@ Task<Result<CopyLocation>> resolve_operand(TreeCommand& command, const CopyOptio
   co_return CopyLocation(std::move(location));
 }
 
+// The path need not exist in the live tree, except for a directory that the kernel has to resolve.
+Task<Result<CopyLocation>> resolve_snapshot_operand(TreeCommand& command, const CopyOptions& options) {
+  SHOAL_CO_ASSIGN(const SnapshotSelector selector,
+                  parse_snapshot_selector(options.snapshot_name, options.snapshot_time));
+  SHOAL_CO_ASSIGN(VolumePath path, parse_volume_operand(options.source, options.config_path));
+  const std::string relative_path = path.path;
+  if (!path.mount) path.path = "/";
+  SHOAL_CO_ASSIGN(const tree::VolumeLocation start, co_await command.resolve_path(std::move(path)));
+  SHOAL_CO_ASSIGN(tree::SnapshotLocation location,
+                  co_await tree::resolve_snapshot_path(start, relative_path, selector));
+  co_return CopyLocation(std::move(location));
+}
+
 std::uint64_t get_volume_id(const tree::VolumeLocation& location) {
   return location.client.get_router().get_layout().get_volume_id();
 }
@@ -38,7 +55,8 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
                            const CopyLocation& source_location, const CopyLocation& destination_location) {
   const auto* source_volume = std::get_if<tree::VolumeLocation>(&source_location);
   const auto* destination_volume = std::get_if<tree::VolumeLocation>(&destination_location);
-  if (source_volume == nullptr && destination_volume == nullptr) {
+  const auto* host_source = std::get_if<tree::HostLocation>(&source_location);
+  if (host_source != nullptr && destination_volume == nullptr) {
     co_return Error{ErrorCode::kInvalidArgument,
                     "neither SOURCE nor DESTINATION is on a ShoalFS mount or has the form shoal:/PATH"};
   }
@@ -47,9 +65,10 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
   tree::CopySource source;
   if (source_volume != nullptr) {
     SHOAL_CO_ASSIGN(source, co_await tree::open_volume_source(*source_volume));
+  } else if (host_source != nullptr) {
+    SHOAL_CO_ASSIGN(source, tree::open_host_source(threads, *host_source, mount_devices));
   } else {
-    SHOAL_CO_ASSIGN(source, tree::open_host_source(threads, std::get<tree::HostLocation>(source_location),
-                                                   mount_devices));
+    source = tree::open_snapshot_source(std::get<tree::SnapshotLocation>(source_location));
   }
   if (options.destination.ends_with('/') && !S_ISDIR(source.entry.file_type)) {
     co_return Error{ErrorCode::kNotDirectory,
@@ -80,7 +99,9 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
 }
 
 Task<> copy_operand(TreeCommand& command, const CopyOptions& options) {
-  const Result<CopyLocation> source = co_await resolve_operand(command, options, options.source);
+  const Result<CopyLocation> source = co_await (options.snapshot_name || options.snapshot_time
+                                                    ? resolve_snapshot_operand(command, options)
+                                                    : resolve_operand(command, options, options.source));
   if (!source) co_return command.progress.record_error(options.source, source.error());
   const Result<CopyLocation> destination = co_await resolve_operand(command, options, options.destination);
   if (!destination) co_return command.progress.record_error(options.destination, destination.error());
@@ -115,7 +136,8 @@ void add_copy_command(CLI::App& parent) {
   CLI::App& command =
       add_command(parent, "cp", "Copy a directory tree into, out of or within a volume, with all attributes",
                   {"shoal cp /data/runs /mnt/shoal/runs", "shoal cp --resume /data/runs /mnt/shoal/runs",
-                   "shoal cp --config client.toml shoal:/runs/42 /backup/42"},
+                   "shoal cp --config client.toml shoal:/runs/42 /backup/42",
+                   "shoal cp --snapshot before-cleanup --resume /mnt/shoal/runs/42 /mnt/shoal/runs/42"},
                   [options] { return run_copy_command(*options); });
   command.add_option("SOURCE", options->source, "A path of this host, or shoal:/PATH from the volume's root")
       ->required();
@@ -125,6 +147,13 @@ void add_copy_command(CLI::App& parent) {
                    "Continue in an existing DESTINATION, and skip matching files");
   command.add_flag("--overwrite", options->overwrites,
                    "As --resume, and replace the files that do not match");
+  command.add_option("--snapshot", options->snapshot_name, "Read SOURCE from this snapshot of its project")
+      ->type_name("NAME");
+  command
+      .add_option("--at", options->snapshot_time,
+                  "Read SOURCE as it was at this time of its project's undo window: 10:41:30, "
+                  "\"2027-01-09 10:41\" or \"15m ago\"")
+      ->type_name("TIME");
   add_tree_options(command, *options);
 }
 

@@ -38,6 +38,7 @@ void add_commands(CLI::App& application) {
   add_rebalance_command(application);
   add_locate_command(application);
   add_project_commands(application);
+  add_snapshot_commands(application);
   add_membership_commands(application);
   add_config_membership_commands(application);
   add_safe_to_stop_command(application);

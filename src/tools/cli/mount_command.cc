@@ -36,6 +36,11 @@ void add_mount_command(CLI::App& parent) {
           "--project", options.project_path,
           "Show only the project at this path from the root of the volume. It is no security boundary")
       ->type_name("PATH");
+  command.add_option("--snapshot", options.snapshot_name, "Show this snapshot of the project, read-only")
+      ->type_name("NAME");
+  command
+      .add_option("--at", options.snapshot_time, "Show the project as it was at this time of its undo window")
+      ->type_name("TIME");
   command.add_flag("-f,--foreground", options.is_foreground, "Run until unmounted, and log to stderr");
   command.add_option("--log-file", options.log_path, "Append the log to this file instead of syslog")
       ->default_str("");

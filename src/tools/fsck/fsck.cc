@@ -2,6 +2,7 @@
 
 #include "tools/fsck/damaged_files.h"
 #include "tools/fsck/fault_paths.h"
+#include "tools/fsck/history_check.h"
 #include "tools/fsck/namespace_check.h"
 #include "tools/fsck/ownership_check.h"
 #include "tools/fsck/replica_check.h"
@@ -39,6 +40,7 @@ Task<Result<FsckReport>> run_fsck(AdminClient& client, FsckOptions options) {
   SHOAL_CO_TRY(co_await fsck::check_ownership(router, fetch_recorded_layout, options, report));
   SHOAL_CO_TRY(co_await fsck::check_namespace(router, options, report));
   SHOAL_CO_TRY(co_await fsck::check_project_usage(router, options, report));
+  SHOAL_CO_TRY(co_await fsck::check_history(router, report));
   SHOAL_CO_TRY(co_await fsck::add_fault_paths(router, options.page_size, report));
   co_await fsck::check_replicas(client.get_transport(), list_groups(client, layout), options, report);
   SHOAL_CO_TRY(co_await fsck::add_damaged_files(router, options.page_size, report));

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/common/escape.h"
+#include "state/history/versions.h"
 
 namespace shoal::fsck {
 namespace {
@@ -102,6 +103,21 @@ std::optional<Fault> decode_blob(const pb::Record& record, RecordVisitor& visito
   return std::nullopt;
 }
 
+// The history refers to a blob that no live chunk has.
+std::optional<Fault> decode_version_index(const pb::Record& record, RecordVisitor& visitor) {
+  pb::VersionInfo info;
+  if (record.key().size() <= make_index_key({.key = make_inode_key(0)}).size() - kIdSize ||
+      !info.ParseFromString(record.value()))
+    return make_decoding_fault(record);
+  const std::string_view key = parse_index_key(record.key()).key;
+  if (!is_blob_key(key)) return std::nullopt;
+  if (key.size() != kSlotPrefixSize + kIdSize) return make_decoding_fault(record);
+  visitor.visit_blob_reference(
+      {read_big_endian<std::uint16_t>(key, 1), read_big_endian<std::uint64_t>(key, kSlotPrefixSize)},
+      get_listed_blob_size(record.key(), info), {});
+  return std::nullopt;
+}
+
 std::optional<Fault> decode_orphan(const pb::Record& record, RecordVisitor& visitor) {
   if (record.key().size() != 1 + sizeof(Timestamp) + kIdSize) return make_decoding_fault(record);
   visitor.visit_orphan(parse_inode_id(record.key()), read_big_endian<Timestamp>(record.key(), 1));
@@ -141,6 +157,8 @@ std::optional<Fault> decode_record(const pb::Record& record, RecordVisitor& visi
       return decode_blob(record, visitor);
     case Table::kBlockRange:
       return parse_block_range(record) ? std::nullopt : std::optional(make_decoding_fault(record));
+    case Table::kVersionIndex:
+      return decode_version_index(record, visitor);
     case Table::kOrphan:
       return decode_orphan(record, visitor);
     case Table::kWidening:

@@ -11,6 +11,8 @@ std::string_view get_fault_name(FaultKind kind) {
   switch (kind) {
     case FaultKind::kSlotOwnership:
       return "slot_ownership";
+    case FaultKind::kHistory:
+      return "history";
     case FaultKind::kMalformedRecord:
       return "malformed_record";
     case FaultKind::kMisplacedRecord:

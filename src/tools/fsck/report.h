@@ -64,6 +64,7 @@ enum class FaultKind : std::uint8_t {
   kStalledOperation,
   kReplicaMismatch,
   kReplicaUnavailable,
+  kHistory,
 };
 
 std::string_view get_fault_name(FaultKind kind);

@@ -24,9 +24,9 @@ Task<Result<SetDescriptions>> describe_sets(Router& router);
 SlotSet get_revived_slots(const SetDescriptions& descriptions);
 
 // The tables that hold files, directories and intents.
-constexpr std::array kScannedTables = {Table::kBlob,     Table::kBlockRange, Table::kChunk,
-                                       Table::kWidening, Table::kInode,      Table::kNarrowEntry,
-                                       Table::kOrphan,   Table::kIntent,     Table::kWideEntry};
+constexpr std::array kScannedTables = {
+    Table::kBlob,        Table::kBlockRange, Table::kChunk,  Table::kWidening,  Table::kInode,
+    Table::kNarrowEntry, Table::kOrphan,     Table::kIntent, Table::kWideEntry, Table::kVersionIndex};
 
 Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
                          std::span<const Table> tables = kScannedTables);

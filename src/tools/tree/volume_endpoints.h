@@ -6,6 +6,9 @@
 
 namespace shoal::tree {
 
+// Checks the permission to read the inode's content, and turns its stored ACL and attributes into a copy's.
+Status authorize_copy(const Caller& caller, Metadata& metadata);
+
 Task<Result<CopySource>> open_volume_source(VolumeLocation location);
 Task<Result<SourceFile>> open_volume_file(Client& client, const Caller& caller, const Attributes& attributes);
 // `source_id` is the root of a source in the same volume, which the destination refuses to enter.

@@ -55,20 +55,15 @@ class VolumeExtentReader final : public ExtentReader {
   std::uint64_t data_end_;  // There is no hole between offset_ and this.
 };
 
-// Checks the permission to read the inode's content too.
 Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const Attributes& inode) {
   Metadata metadata;
   SHOAL_CO_ASSIGN(metadata.attributes, co_await client.complete_times(inode));
-  SHOAL_CO_ASSIGN(const Acl acl, get_access_acl(inode));
-  metadata.attributes.access_acl = encode_acl(acl);
   if (S_ISLNK(inode.mode)) {
     SHOAL_CO_ASSIGN(metadata.symlink_target, co_await client.read_symlink(inode.inode_id));
   } else if (S_ISREG(inode.mode) || S_ISDIR(inode.mode)) {
-    SHOAL_CO_TRY(check_access(caller, inode, S_ISDIR(inode.mode) ? R_OK | X_OK : R_OK));
     SHOAL_CO_ASSIGN(metadata.extended_attributes, co_await client.get_extended_attributes(inode.inode_id));
-    std::erase_if(metadata.extended_attributes,
-                  [](const auto& attribute) { return !posix::check_attribute_name(attribute.first); });
   }
+  SHOAL_CO_TRY(authorize_copy(caller, metadata));
   posix::record_read(client, caller, inode);
   co_return std::move(metadata);
 }
@@ -104,6 +99,17 @@ class VolumeSource final : public SourceDirectory {
 };
 
 }  // namespace
+
+Status authorize_copy(const Caller& caller, Metadata& metadata) {
+  Attributes& inode = metadata.attributes;
+  if (S_ISREG(inode.mode) || S_ISDIR(inode.mode))
+    SHOAL_TRY(check_access(caller, inode, S_ISDIR(inode.mode) ? R_OK | X_OK : R_OK));
+  SHOAL_ASSIGN(const Acl acl, get_access_acl(inode));
+  inode.access_acl = encode_acl(acl);
+  std::erase_if(metadata.extended_attributes,
+                [](const auto& attribute) { return !posix::check_attribute_name(attribute.first); });
+  return {};
+}
 
 Task<Result<SourceFile>> open_volume_file(Client& client, const Caller& caller,
                                           const Attributes& attributes) {

@@ -2,9 +2,11 @@
 
 #include "base/common/escape.h"
 #include "base/settings/quantity.h"
+#include "client/snapshots/snapshot_catalogs.h"
 #include "protocol/projects.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/projects/usage_output.h"
+#include "tools/cli/snapshots/policy_options.h"
 
 namespace shoal {
 namespace {
@@ -14,6 +16,7 @@ constexpr std::string_view kNoLimit = "none";
 struct ProjectOptions {
   std::string path;
   pb::SetProject changes;
+  std::optional<pb::ChangeSnapshots::Policy> policy;
   std::string grouping = "project";
 };
 
@@ -65,7 +68,30 @@ Task<Result<Attributes>> lookup_parent(Client& client, const std::filesystem::pa
                        escape_name(path.parent_path().string()), parent.error().to_string());
 }
 
+Task<Status> apply_policy(ProjectSession& session, ProjectId project_id, const ProjectOptions& options) {
+  if (!options.policy) co_return {};
+  SHOAL_CO_TRY(co_await set_snapshot_policy(session.client.get_router(), project_id, *options.policy));
+  SHOAL_CO_ASSIGN(const auto catalog, co_await fetch_snapshot_catalog(session.client.get_router(), project_id));
+  if (!session.context.prints_json) fmt::print("Snapshots: {}\n", format_policy(catalog));
+  co_return {};
+}
+
+// The files outside every project have snapshots, but no usage rows and no record to create.
+Task<Status> change_root_project(ProjectSession& session, ProjectOptions options) {
+  if (options.changes.ByteSizeLong() != 0)
+    co_return Error{ErrorCode::kInvalidArgument, "the files outside every project can have no quota"};
+  pb::Project project;
+  project.set_path(options.path);
+  if (session.context.prints_json) {
+    print_json(describe_project(project));
+  } else {
+    fmt::print("The project / has the files outside every other project\n");
+  }
+  co_return co_await apply_policy(session, kNoProject, options);
+}
+
 Task<Status> create_project(ProjectSession& session, ProjectOptions options) {
+  if (options.path == "/") co_return co_await change_root_project(session, std::move(options));
   const std::filesystem::path path = options.path;
   SHOAL_CO_ASSIGN(const Attributes parent, co_await lookup_parent(session.client, path));
   if (parent.project_id != kNoProject) {
@@ -85,10 +111,11 @@ Task<Status> create_project(ProjectSession& session, ProjectOptions options) {
   SHOAL_CO_TRY(root);
   project.set_project_id(root->inode_id);
   print_project(session, "Created", project);
-  co_return {};
+  co_return co_await apply_policy(session, root->inode_id, options);
 }
 
 Task<Status> change_project(ProjectSession& session, ProjectOptions options) {
+  if (options.path == "/") co_return co_await change_root_project(session, std::move(options));
   SHOAL_CO_ASSIGN(const Attributes root, co_await session.client.lookup_project(options.path));
   options.changes.set_project_id(root.inode_id);
   options.changes.set_path(options.path);
@@ -100,7 +127,7 @@ Task<Status> change_project(ProjectSession& session, ProjectOptions options) {
   co_await survey_projects(session.router, query);
   SHOAL_CO_ASSIGN(const pb::ProjectStatus status, co_await session.client.get_project(root.inode_id));
   print_project(session, "Changed", status.project());
-  co_return {};
+  co_return co_await apply_policy(session, root.inode_id, options);
 }
 
 Task<Status> remove_project(ProjectSession& session, std::string path_text) {
@@ -136,13 +163,16 @@ void add_project_commands(CLI::App& parent) {
                          [options](ProjectSession& session) { return create_project(session, *options); });
   add_project_path(create, options->path)->required();
   add_limit_options(create, options->changes);
+  add_policy_options(create, options->policy);
 
   CLI::App& set = add_project_action(
-      group, "set", "Change the limits of a project",
-      {"shoal project set --config admin.toml /genomes --max-bytes 200TiB --max-files none"},
+      group, "set", "Change the limits or the snapshot policy of a project",
+      {"shoal project set --config admin.toml /genomes --max-bytes 200TiB --max-files none",
+ "shoal project set --config admin.toml /genomes --keep hourly=24,daily=30 --undo-window 6h"},
       [options](ProjectSession& session) { return change_project(session, *options); });
   add_project_path(set, options->path)->required();
   add_limit_options(set, options->changes);
+  add_policy_options(set, options->policy);
 
   add_project_action(group, "list", "List the projects with their usage and limits",
                      {"shoal project list --config admin.toml"},

@@ -1,0 +1,73 @@
+// The operations of a read-only mount of one snapshot. Nothing in it ever changes, so the kernel caches
+// names, attributes and pages without limit, and no lease or watchdog is needed. A node id is its inode's id.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "base/runtime/semaphore.h"
+#include "client/snapshots/snapshot_reader.h"
+#include "mount/kernel/request.h"
+
+namespace shoal {
+
+class SnapshotFileSystem {
+ public:
+  SnapshotFileSystem(Client& client, SnapshotReader reader, SnapshotInode root, bool squashes_root);
+
+  // The session's user data must be this object.
+  static fuse_lowlevel_ops make_operation_table();
+
+ private:
+  using NodeId = fuse_ino_t;
+
+  struct Node {
+    SnapshotInode inode;
+    InodeId parent_id = 0;
+    std::uint64_t lookup_count = 0;
+  };
+  using NodePointer = std::shared_ptr<Node>;
+
+  struct DirectoryHandle {
+    explicit DirectoryHandle(EventLoop& loop) : readers(loop, 1) {}
+
+    Semaphore readers;
+    std::unique_ptr<DirectoryStream> stream;
+    std::deque<DirectoryEntry> entries;
+    std::uint64_t first_offset = 0;  // Of `entries`.
+    bool is_finished = false;
+  };
+
+  // Runs `operation` with the node, and replies with its error. The arguments must own their data.
+  template <typename Operation, typename... Arguments>
+  static void dispatch(fuse_req_t handle, Operation operation, NodeId node_id, Arguments... arguments);
+  template <typename Operation, typename... Arguments>
+  Task<> run_operation(fuse_req_t handle, Operation operation, NodePointer node, Arguments... arguments);
+
+  void forget_node(NodeId node_id, std::uint64_t lookup_count);
+  Task<Status> look_up_name(Request& request, const Node& parent, std::string name);
+  Task<Status> get_attributes(Request& request, const Node& node);
+  Task<Status> read_symlink(Request& request, const Node& node);
+  // Lists the names if `name` is absent.
+  Task<Status> read_extended_attribute(Request& request, const Node& node, std::optional<std::string> name,
+                                       std::size_t buffer_size);
+  Task<Status> open_node(Request& request, const Node& node, int flags);
+  Task<Status> read_file(Request& request, const Node& node, std::uint64_t offset, std::size_t length);
+  Task<Status> seek_file(Request& request, const Node& node, std::uint64_t offset, int whence);
+  Task<Status> read_directory(Request& request, const Node& node, std::uint64_t handle_id,
+                              std::uint64_t offset, std::size_t buffer_size);
+  // Afterwards, `handle` has the entry at `offset`, unless that is beyond the end.
+  Task<Status> fetch_entries(const Node& node, DirectoryHandle& handle, std::uint64_t offset);
+  Task<Status> get_usage(Request& request, const Node& node);
+
+  Client& client_;
+  SnapshotReader reader_;
+  bool squashes_root_;
+  absl::flat_hash_map<NodeId, NodePointer> nodes_;
+  absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directory_handles_;
+  std::uint64_t last_handle_id_ = 0;
+  TaskScope operations_;
+};
+
+}  // namespace shoal

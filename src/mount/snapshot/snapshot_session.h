@@ -1,0 +1,16 @@
+// The connection to the kernel of a mount that shows a snapshot.
+#pragma once
+
+#include <functional>
+
+#include "base/runtime/asio_event_loop.h"
+#include "client/client.h"
+#include "mount/mount_options.h"
+
+namespace shoal {
+
+// Returns after an unmount or a termination signal. Requires options.shows_snapshot() and a connected client.
+Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, const MountOptions& options,
+                            bool squashes_root, const std::function<void()>& report_ready);
+
+}  // namespace shoal

@@ -1,0 +1,110 @@
+#include "state/history/snapshot_view.h"
+
+#include "base/common/safety_rule.h"
+#include "protocol/protocol_limits.h"
+#include "state/history/versions.h"
+#include "state/namespace/listing.h"
+#include "state/namespace/records.h"
+
+namespace shoal {
+namespace {
+
+// Of each of the two tables, for one page.
+constexpr std::size_t kMaxScannedKeyCount = 2048;
+
+}  // namespace
+
+Status SnapshotView::check_retention() const {
+  const pb::Retention* retention = state_.retentions.find_retention(id_.project_id);
+  if ((retention != nullptr && retains_epoch(*retention, id_.epoch)) ||
+      !is_enforced(SafetyRule::kCheckRetention))
+    return {};
+  return make_error(ErrorCode::kStaleHandle,
+                    "the snapshot has expired, was removed, or was lost in a revival: set_id={} epoch={}",
+                    state_.get_set_id(), id_.epoch);
+}
+
+const pb::Transaction* SnapshotView::find_earlier_intent(const SlotSet& slots) const {
+  if (!is_enforced(SafetyRule::kWaitForSnapshotIntents)) return nullptr;
+  const std::map<std::string, pb::Intent>& intents = state_.transactions.get_intents();
+  for (auto item =
+           intents.lower_bound(make_key(Table::kIntent, to_key_field(slots.get_intervals().front().begin)));
+       item != intents.end(); ++item) {
+    const Slot slot = *find_record_slot(item->first, std::nullopt);
+    if (slot >= slots.get_intervals().back().end) break;
+    if (slots.contains(slot) && item->second.prepared_at() < get_epoch_end(id_.epoch))
+      return &item->second.transaction();
+  }
+  return nullptr;
+}
+
+template <typename Record>
+Result<std::optional<Record>> SnapshotView::find_record(const std::string& key) {
+  SHOAL_ASSIGN(std::optional<Record> record, get_record<Record>(state_.store, key));
+  if (!record || record->snapshot_epoch() > id_.epoch) {
+    SHOAL_TRY(state_.store.scan(make_version_key(key, id_.epoch + 1),
+                                get_prefix_end(make_version_prefix(key)),
+                                [&](std::string_view /*key*/, std::string_view value) {
+                                  record = parse_record<Record>(value);
+                                  return false;
+                                }));
+  }
+  if (record && (record->snapshot_epoch() > id_.epoch || get_record_project(*record) != id_.project_id))
+    record.reset();
+  return record;
+}
+
+Result<std::optional<pb::Entry>> SnapshotView::find_entry(const pb::EntryName& name) {
+  return find_record<pb::Entry>(make_entry_key(name));
+}
+
+Result<std::optional<pb::Inode>> SnapshotView::find_inode(InodeId inode_id) {
+  return find_record<pb::Inode>(make_inode_key(inode_id));
+}
+
+Result<std::optional<pb::Chunk>> SnapshotView::find_chunk(ChunkId chunk_id) {
+  if (chunk_id.second != 0) return find_record<pb::Chunk>(make_chunk_key(chunk_id.first, chunk_id.second));
+  SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(chunk_id.first));
+  if (!inode) return ErrorCode::kStaleHandle;
+  return std::optional(std::move(*inode->mutable_first_chunk()));
+}
+
+Status SnapshotView::list_entries(const pb::ReadSnapshot::Listing& listing, const SlotSet& slots,
+                                  pb::ListingPage& page) {
+  const Table live_table = listing.is_wide() ? Table::kWideEntry : Table::kNarrowEntry;
+  const EntryKeyParts start{listing.directory_id(), listing.start_hash(), listing.start_name()};
+  absl::btree_map<std::string, pb::Entry> entries;
+  std::string end_key = get_prefix_end(make_key(live_table));
+  // Either table can end the page, but not between two versions of one name.
+  for (const Table table : {*find_version_table(live_table), live_table}) {
+    std::size_t key_count = 0;
+    std::string previous_key;
+    const auto visit_record = [&](std::string_view key, std::string_view value) {
+      std::string live_key = table == live_table ? std::string(key) : get_live_key(key);
+      if (live_key >= end_key) return false;
+      if (++key_count > kMaxScannedKeyCount && live_key != previous_key) {
+        *page.mutable_next_cursor() = to_cursor(parse_entry_key(live_key));
+        end_key = std::move(live_key);
+        return false;
+      }
+      if (table == live_table || parse_end_epoch(key) > id_.epoch) {
+        auto entry = parse_record<pb::Entry>(value);
+        if (entry.snapshot_epoch() <= id_.epoch && get_record_project(entry) == id_.project_id)
+          entries.emplace(live_key, std::move(entry));
+      }
+      previous_key = std::move(live_key);
+      return true;
+    };
+    SHOAL_TRY(scan_entries(state_, table, start, listing.is_wide() ? slots : kAllSlots, visit_record));
+  }
+  for (const auto& [key, entry] : entries) {
+    if (key < end_key) add_listed_entry(page, parse_entry_key(key).name, entry);
+  }
+  if (page.has_next_cursor()) {
+    const Slot first_slot = listing.is_wide() ? get_slot(page.next_cursor().hash()) : 0;
+    *page.mutable_remaining_slots() = slots.intersect(SlotSet({first_slot, kSlotCount})).to_slot_list();
+  }
+  return {};
+}
+
+}  // namespace shoal
