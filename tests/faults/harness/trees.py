@@ -1,0 +1,37 @@
+"""Comparable descriptions of directory trees."""
+import hashlib
+import os
+import stat
+
+from .files import read_file
+
+
+def describe_tree(root):
+    """Returns, by relative path, everything that a snapshot or its restored copy must preserve."""
+    descriptions, first_paths = {}, {}
+    for directory, directory_names, file_names in os.walk(root, onerror=raise_error):
+        directory_names.sort()
+        for path in sorted(os.path.join(directory, name) for name in directory_names + file_names):
+            status, relative_path = os.lstat(path), os.path.relpath(path, root)
+            description = [status.st_mode, status.st_uid, status.st_gid]
+            if stat.S_ISLNK(status.st_mode):
+                description.append(os.readlink(path))
+            else:
+                description.append({name: os.getxattr(path, name) for name in os.listxattr(path)})
+            if stat.S_ISREG(status.st_mode):
+                description += [status.st_size, status.st_mtime_ns, hashlib.sha256(read_file(path)).hexdigest()]
+                description.append(first_paths.setdefault(status.st_ino, relative_path))
+            descriptions[relative_path] = description
+    return descriptions
+
+
+def raise_error(error):
+    raise error
+
+
+def compare_trees(description, actual, expected):
+    """Returns a list with one problem, or an empty one."""
+    paths = sorted(path for path in actual.keys() | expected.keys() if actual.get(path) != expected.get(path))
+    if not paths:
+        return []
+    return [f"{description}: {len(paths)} paths differ; {paths[0]} is {actual.get(paths[0])}, not {expected.get(paths[0])}"]
