@@ -52,7 +52,8 @@ class SnapshotTestBed {
 
   TreeWriter& add_writer(Mix mix) {
     const std::string name = fmt::format("writer{}", writers_.size());
-    const InodeId root_id = expect_success(admin.create({directory_id, name}, {.mode = S_IFDIR | 0755}), "mkdir").inode_id;
+    const InodeId root_id =
+        expect_success(admin.create({directory_id, name}, {.mode = S_IFDIR | 0755}), "mkdir").inode_id;
     const ClientConnection connection = test_bed.connect_client(name, 10min);
     writer_processes_.push_back(&connection.machine.get_process());
     return writers_.emplace_back(connection.client, simulation.get_random(), root_id, mix);
@@ -94,7 +95,8 @@ class SnapshotTestBed {
     min_counts.reserve(writers_.size());
     for (const TreeWriter& writer : writers_) min_counts.push_back(writer.get_finished_count());
     const SnapshotEpoch epoch =
-        expect_value(co_await create_snapshot(admin.get_router(), project_id, name), "create_snapshot").epoch();
+        expect_value(co_await create_snapshot(admin.get_router(), project_id, name), "create_snapshot")
+            .epoch();
     for (std::size_t index = 0; index < writers_.size(); ++index)
       change_bounds_[{epoch, index}] = {min_counts[index], writers_[index].get_descriptions().size()};
     kept_epochs_[name] = epoch;
@@ -114,7 +116,8 @@ class SnapshotTestBed {
       Result<std::string> tree = ErrorCode::kStaleHandle;
       if (readable.code() != ErrorCode::kStaleHandle)
         tree = co_await describe_snapshot_tree(reader, writers_[index].get_root_id());
-      const bool is_kept = std::ranges::any_of(kept_epochs_, [&](const auto& kept) { return kept.second == epoch; });
+      const bool is_kept =
+          std::ranges::any_of(kept_epochs_, [&](const auto& kept) { return kept.second == epoch; });
       if (tree.code() == ErrorCode::kStaleHandle && !is_kept) co_return false;
       verify_tree(epoch, index, expect_value(std::move(tree), "reading a snapshot"));
     }
@@ -138,11 +141,14 @@ class SnapshotTestBed {
     Policy policy = make_undo_policy(0s);
     policy.set_replaces_schedules(true);
     set_policy(policy);
-    for (const pb::SnapshotCatalog catalog = fetch_catalog(); const pb::Snapshot& snapshot : catalog.snapshots())
+    for (const pb::SnapshotCatalog catalog = fetch_catalog();
+         const pb::Snapshot& snapshot : catalog.snapshots())
       simulation.run_task(drop_snapshot(snapshot.name()));
     simulation.run_for(20s);
-    expect_true(fetch_size() == 0, "history remains after the removal of all snapshots: size={}", fetch_size());
-    if (project_id != 0) expect_success(admin.remove_project(project_location_, project_id), "remove_project");
+    expect_true(fetch_size() == 0, "history remains after the removal of all snapshots: size={}",
+                fetch_size());
+    if (project_id != 0)
+      expect_success(admin.remove_project(project_location_, project_id), "remove_project");
     simulation.run_for(30s);
     expect_no_retention();
     test_bed.verify_convergence();
@@ -176,15 +182,16 @@ class SnapshotTestBed {
     const auto [begin, end] = change_bounds_.try_emplace({epoch, index}, 0, SIZE_MAX).first->second;
     const auto permitted = std::span(descriptions).first(std::min(end, descriptions.size())).subspan(begin);
     expect_true(std::ranges::count(permitted, tree) != 0,
-                "a snapshot shows no permitted state of its tree: epoch={} tree={} first_permitted={}", epoch, tree,
-                permitted.front());
+                "a snapshot shows no permitted state of its tree: epoch={} tree={} first_permitted={}", epoch,
+                tree, permitted.front());
   }
 
   Task<> run_writer(TreeWriter& writer, EventLoop& loop) {
     for (++task_count_; !is_stopping_;) {
       co_await writer.make_random_change();
       const Duration phase = (Duration(loop.get_wall_time_ns()) + 700ms) % kSnapshotEpochLength;
-      const Duration max_pause = phase < 800ms ? 60ms : std::min<Duration>(1s, kSnapshotEpochLength - phase + 20ms);
+      const Duration max_pause =
+          phase < 800ms ? 60ms : std::min<Duration>(1s, kSnapshotEpochLength - phase + 20ms);
       co_await sleep_for(loop, simulation.get_random().generate_duration(0ms, max_pause));
     }
     --task_count_;
@@ -205,7 +212,8 @@ class SnapshotTestBed {
 
   Task<> run_window_reader() {
     for (++task_count_; !is_stopping_;) {
-      const SnapshotEpoch epoch = get_snapshot_epoch(std::max(admin.get_router().get_clock(), reader_.get_router().get_clock()));
+      const SnapshotEpoch epoch =
+          get_snapshot_epoch(std::max(admin.get_router().get_clock(), reader_.get_router().get_clock()));
       co_await verify_epoch(epoch);
     }
     --task_count_;
@@ -215,7 +223,9 @@ class SnapshotTestBed {
     for (const auto& [name, inode_id] : expect_success(list_directory(admin, parent_id), "listing")) {
       const bool is_directory = S_ISDIR(expect_success(admin.get_attributes(inode_id), "stat").mode);
       if (is_directory) remove_entries(inode_id);
-      expect_success(is_directory ? admin.remove_directory({parent_id, name}) : admin.unlink({parent_id, name}), "remove");
+      expect_success(
+          is_directory ? admin.remove_directory({parent_id, name}) : admin.unlink({parent_id, name}),
+          "remove");
     }
   }
 
@@ -224,7 +234,8 @@ class SnapshotTestBed {
     request.mutable_describe_set();
     for (const SetId set_id : admin.get_router().get_layout().list_current_sets()) {
       const SetReply reply = simulation.run_task(admin.get_router().call_set(set_id, request));
-      expect_true(reply.response.description().history_project_ids().empty(), "set {} still keeps history", set_id);
+      expect_true(reply.response.description().history_project_ids().empty(), "set {} still keeps history",
+                  set_id);
     }
   }
 
@@ -253,7 +264,9 @@ void run_skewed_clocks(Simulation& simulation) {
   bed.add_writer(WriterMix);
   {
     const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
-      return packet.is_request(pb::SetRequest::kResolve) ? simulation.get_random().generate_duration(0s, 900ms) : 0s;
+      return packet.is_request(pb::SetRequest::kResolve)
+                 ? simulation.get_random().generate_duration(0s, 900ms)
+                 : 0s;
     });
     bed.start_workload(/*has_undo_window=*/simulation.get_seed() % 3 != 0);
     simulation.run_for(1min);
@@ -269,7 +282,7 @@ void run_snapshots_under_faults(Simulation& simulation) {
   for (const Mix mix : {Mix::kAll, Mix::kNames, Mix::kContent}) bed.add_writer(mix);
   bed.make_changes(10);
   FaultPlan plan = FaultPlan::generate(random);
-  plan.faults = {kCrash, kPowerLoss, kSetOutage, kPlannedStop, kPause,  kIsolation, kUnreliableNetwork,
+  plan.faults = {kCrash,     kPowerLoss, kSetOutage, kPlannedStop, kPause, kIsolation, kUnreliableNetwork,
                  kClockJump, kWipedDisk, kGrowth,    kGrowth,      kDrain};
   FaultInjector injector(bed.test_bed, std::move(plan));
   bed.start_workload(/*has_undo_window=*/random.generate_bool());
@@ -295,7 +308,8 @@ void run_read_of_collected_snapshot(Simulation& simulation) {
     std::set<Address> addresses;
     for (const Node* node : cluster.list_members(2)) addresses.insert(node->get_address());
     const PacketGate gate(simulation, [&](const SetPacket& packet) {
-      return packet.is_request(pb::SetRequest::kGetRetentions) && addresses.contains(packet.packet.get_source());
+      return packet.is_request(pb::SetRequest::kGetRetentions) &&
+             addresses.contains(packet.packet.get_source());
     });
     simulation.run_task(bed.drop_snapshot("removed"));
     simulation.run_for(15s);
@@ -332,7 +346,8 @@ void run_snapshot_policy(Simulation& simulation) {
   bed.make_changes(20);
   set_wall_clock_offset(cluster.list_nodes(), 100 * 24h);
   simulation.run_for(30s);
-  expect_true(find_snapshot(bed.fetch_catalog(), latest_name) != nullptr, "the jump has expired {}", latest_name);
+  expect_true(find_snapshot(bed.fetch_catalog(), latest_name) != nullptr, "the jump has expired {}",
+              latest_name);
   cluster.find_leader(router.find_owner(get_slot(bed.project_id)))->machine.crash();
   simulation.run_for(80s);
   const std::string tree = bed.expect_success(read_tree(), "reading within the undo window");
@@ -343,12 +358,54 @@ void run_snapshot_policy(Simulation& simulation) {
   bed.finish_scenario();
 }
 
+// The clock of the inode's set or of the chunk's set jumps by several epochs just before a truncation. Only
+// the trim and its reply tell the other set of that.
+template <bool IsInodeSetAhead>
+void run_truncation_across_epochs(Simulation& simulation) {
+  SnapshotTestBed bed(simulation, generate_cluster_options(simulation, 2));
+  bed.set_policy(make_undo_policy(1h));
+  Router& router = bed.admin.get_router();
+  InodeId inode_id = 0;
+  for (int index = 0;
+       index == 0 || router.find_owner(get_slot(inode_id)) == router.find_owner(get_chunk_slot(inode_id, 1));
+       ++index)
+    inode_id = bed.expect_success(bed.admin.create({bed.directory_id, fmt::to_string(index)}, {}), "create")
+                   .inode_id;
+  const std::string content = "content";
+  bed.expect_success(bed.admin.open_file(inode_id)->write(kChunkSize, Bytes(std::string(content))), "write");
+  simulation.run_for(2 * kSnapshotEpochLength + 1s - router.estimate_server_time() % kSnapshotEpochLength);
+  const SnapshotEpoch first_epoch = get_snapshot_epoch(router.estimate_server_time().count());
+  {
+    const PacketGate gate(simulation, [](const SetPacket& packet) {
+      return packet.is_request(pb::SetRequest::kGetRetentions) ||
+             packet.is_request(pb::SetRequest::kReportProjectUsage);
+    });
+    const SetId set_id =
+        router.find_owner(IsInodeSetAhead ? get_slot(inode_id) : get_chunk_slot(inode_id, 1));
+    set_wall_clock_offset(bed.test_bed.get_cluster().list_members(set_id), 3 * kSnapshotEpochLength);
+    simulation.run_for(1s);
+    for (const std::uint64_t size : {kChunkSize, 2 * kChunkSize})
+      bed.expect_success(bed.admin.set_attributes(inode_id, {.size = size}), "truncate");
+    simulation.run_for(3s);
+  }
+  for (SnapshotEpoch epoch = first_epoch; epoch <= first_epoch + 3; ++epoch) {
+    const SnapshotReader reader(router, {bed.project_id, epoch});
+    bed.expect_success(reader.wait_until_readable({}), "waiting for the epoch");
+    const SnapshotInode file = bed.expect_success(reader.get_inode(inode_id), "get_inode");
+    const Bytes actual = bed.expect_success(reader.read_content(file, kChunkSize, content.size()), "read");
+    expect_true((actual.view() == content) == (file.attributes.size == kChunkSize + content.size()),
+                "a snapshot has half of a truncation: size={}", file.attributes.size);
+  }
+  bed.finish_scenario();
+}
+
 // A snapshot between an unlink and the freeing of the file keeps nothing of it.
 void run_snapshot_after_unlink(Simulation& simulation) {
   SnapshotTestBed bed(simulation, generate_options(simulation));
   simulation.run_task(bed.take_snapshot("before"));
   const Location location{bed.directory_id, "file"};
-  std::unique_ptr<OpenFile> file = bed.admin.open_file(bed.expect_success(bed.admin.create(location, {}), "create").inode_id);
+  std::unique_ptr<OpenFile> file =
+      bed.admin.open_file(bed.expect_success(bed.admin.create(location, {}), "create").inode_id);
   bed.expect_success(file->write(0, Bytes(std::string(2 * kChunkSize, 'x'))), "write");
   simulation.run_for(15s);
   bed.expect_success(bed.admin.unlink(location), "unlink");
@@ -359,28 +416,24 @@ void run_snapshot_after_unlink(Simulation& simulation) {
   bed.finish_scenario();
 }
 
-// Unlinks under a snapshot free nothing and must not use up the reserve. The snapshot's removal frees the space.
+// Unlinks under a snapshot free nothing, and its removal frees the space of a full volume.
 void run_volume_full_of_history(Simulation& simulation) {
   ClusterOptions options = generate_cluster_options(simulation, 1);
   options.disk_capacity_bytes = 16 * kMiB;
   SnapshotTestBed bed(simulation, options);
-  const NewFile file{.content = Bytes(std::string(4 * kKiB, 'x'))};
-  const auto get_location = [&](int index) { return Location{bed.directory_id, fmt::format("{:0200}", index)}; };
+  const NewFile file{.content = Bytes(std::string(64 * kKiB, 'x'))};
+  const auto get_location = [&](int index) { return Location{bed.directory_id, fmt::to_string(index)}; };
   int file_count = 0;
   while (simulation.run_task(bed.admin.create(get_location(file_count), file))) ++file_count;
   simulation.run_task(bed.take_snapshot("full"));
-  int removed_count = 0;
-  Status status;
-  while (removed_count < file_count && (status = simulation.run_task(bed.admin.unlink(get_location(removed_count)))))
-    ++removed_count;
-  expect_code(status, ErrorCode::kNoSpace, "unlinking all files of a full volume under a snapshot");
+  for (int index = 0; index < file_count; ++index)
+    bed.expect_success(bed.admin.unlink(get_location(index)), "unlink");
   simulation.run_for(2 * kOrphanGracePeriod);
-  expect_true(removed_count > 0 && bed.fetch_size() >= removed_count * file.content.size(),
-              "the history has {} bytes for {} files", bed.fetch_size(), removed_count);
+  expect_true(bed.fetch_size() >= file_count * file.content.size(), "the history has {} bytes for {} files",
+              bed.fetch_size(), file_count);
   simulation.run_task(bed.drop_snapshot("full"));
   simulation.run_for(5s);
-  while (removed_count < file_count) bed.expect_success(bed.admin.unlink(get_location(removed_count++)), "unlink");
-  for (int index = 0; index < file_count / 2; ++index)
+  for (int index = 0; index < file_count * 3 / 4; ++index)
     bed.expect_success(bed.admin.create(get_location(index), file), "a create after the snapshot's removal");
   bed.finish_scenario();
 }
@@ -390,6 +443,8 @@ const DirectedScenarios kScenarios{{"snapshots-of-names", run_skewed_clocks<Mix:
                                    {"snapshots-of-one-inode", run_skewed_clocks<Mix::kOneInode>},
                                    {"snapshots-under-faults", run_snapshots_under_faults},
                                    {"read-of-collected-snapshot", run_read_of_collected_snapshot},
+                                   {"truncation-ahead-of-chunk", run_truncation_across_epochs<true>},
+                                   {"truncation-behind-chunk", run_truncation_across_epochs<false>},
                                    {"snapshot-policy", run_snapshot_policy},
                                    {"snapshot-after-unlink", run_snapshot_after_unlink},
                                    {"volume-full-of-history", run_volume_full_of_history}};

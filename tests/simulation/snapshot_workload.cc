@@ -9,7 +9,8 @@ constexpr std::uint64_t kCellSize = 64;
 constexpr std::uint64_t kChunkCount = 3;
 constexpr int kMaxDepth = 2;
 
-std::string describe_inode(std::uint32_t mode, std::uint64_t size, const std::map<std::uint64_t, char>& cells) {
+std::string describe_inode(std::uint32_t mode, std::uint64_t size,
+                           const std::map<std::uint64_t, char>& cells) {
   std::string text = fmt::format("{:o} size={}", mode, size);
   for (const auto& [offset, value] : cells) text += fmt::format(" {}:{}", offset, value);
   return text;
@@ -42,8 +43,10 @@ Task<Result<std::string>> describe_snapshot_inode(const SnapshotReader& reader, 
   std::string text;
   for (const auto& [name, inode_id] : entries) {
     SHOAL_CO_ASSIGN(SnapshotInode child, co_await reader.look_up(inode.attributes, name));
-    if (child.attributes.inode_id != inode_id) co_return Error{ErrorCode::kIo, "a lookup contradicts the listing"};
-    SHOAL_CO_ASSIGN(const std::string description, co_await describe_snapshot_inode(reader, std::move(child)));
+    if (child.attributes.inode_id != inode_id)
+      co_return Error{ErrorCode::kIo, "a lookup contradicts the listing"};
+    SHOAL_CO_ASSIGN(const std::string description,
+                    co_await describe_snapshot_inode(reader, std::move(child)));
     text += fmt::format("{}({})", name, description);
   }
   co_return text;
@@ -78,7 +81,8 @@ TreeWriter::Name TreeWriter::choose_name() {
     return {&root_, fmt::format("f{}", random_.generate_below(mix_ == Mix::kContent ? 4 : 1))};
   for (Name name{.directory = &root_};; name = {name.find_node().get(), {}, name.depth + 1}) {
     const bool is_directory = name.depth < kMaxDepth && random_.generate_bool(0.5);
-    name.name = is_directory ? fmt::format("d{}", random_.generate_below(2)) : fmt::format("f{}", random_.generate_below(5));
+    name.name = is_directory ? fmt::format("d{}", random_.generate_below(2))
+                             : fmt::format("f{}", random_.generate_below(5));
     if (!is_directory || !name.find_node() || random_.generate_bool(0.2)) return name;
   }
 }
@@ -114,7 +118,8 @@ Task<> TreeWriter::change_name(Name name, std::shared_ptr<Node> node) {
   if (target.name.front() != name.name.front() || replaced == node) {
     if (!node->children.empty() || random_.generate_bool()) co_return;
     name.directory->children.erase(name.name);
-    co_await run_change(is_directory ? client_.remove_directory(name.get_location()) : client_.unlink(name.get_location()));
+    co_await run_change(is_directory ? client_.remove_directory(name.get_location())
+                                     : client_.unlink(name.get_location()));
   } else if (!is_directory && !replaced && random_.generate_bool(0.3)) {
     target.directory->children[target.name] = node;
     co_await run_change(client_.link(node->inode_id, target.get_location()));
@@ -135,7 +140,8 @@ Bytes TreeWriter::fill_cells(Node& file, std::uint64_t offset, std::uint64_t cel
 // A write of one cell is in one chunk, and either below the size or beyond it.
 Task<> TreeWriter::change_content(Node& file) {
   const std::unique_ptr<OpenFile> handle = client_.open_file(file.inode_id);
-  const std::uint64_t chunk_start = kChunkSize * random_.generate_below(mix_ == Mix::kOneInode ? 1 : kChunkCount);
+  const std::uint64_t chunk_start =
+      kChunkSize * random_.generate_below(mix_ == Mix::kOneInode ? 1 : kChunkCount);
   const std::uint64_t offset = chunk_start + kCellSize * random_.generate_below(4);
   const std::uint64_t choice = mix_ == Mix::kOneInode ? 0 : random_.generate_below(10);
   if (choice < 4) {

@@ -62,16 +62,17 @@ Task<Status> end_epoch(LeaderContext& context, const pb::SetRequest& request) {
     return end <= std::max({context.log.get_agreed_time_ns() + context.state.get_counters().clock_offset(),
                             context.state.get_clock(), context.router.get_clock(), request.clock()});
   };
+  const Slot home_slot = get_slot(read.project_id());
+  const bool is_home = context.state.owns(home_slot);
   // A read-only client's request has no clock.
-  if (!has_ended() && !context.state.owns(get_slot(read.project_id()))) {
+  if (!has_ended() && !is_home) {
     pb::SetRequest ping;
     ping.mutable_ping();
-    const Slot home_slot = get_slot(read.project_id());
     if (!co_await context.router.call_owners(SlotSet({home_slot, home_slot + 1}), std::move(ping)))
       co_return ErrorCode::kUnavailable;
   }
   if (!has_ended()) co_return make_error(ErrorCode::kWouldBlock, "epoch={} has not ended", read.epoch());
-  if (!is_enforced(SafetyRule::kRaiseClockBeforeSnapshotRead)) co_return {};
+  if (!is_enforced(SafetyRule::kRaiseClockBeforeSnapshotRead) && !is_home) co_return {};
   co_return co_await raise_clock(context, end);
 }
 

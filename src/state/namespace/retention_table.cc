@@ -89,7 +89,8 @@ void RetentionTable::record_loss(Timestamp lost_after) {
   for (const auto& [project_id, retention] : retentions_) {
     pb::Retention limit = make_empty_retention(project_id);
     const SnapshotEpoch end = get_snapshot_epoch(lost_after);
-    const SnapshotEpoch begin = std::max(retention.horizon(), end - std::min(end, kMaxListedWindowEpochCount));
+    const SnapshotEpoch begin =
+        std::max(retention.horizon(), end - std::min(end, kMaxListedWindowEpochCount));
     for (const SnapshotEpoch epoch : retention.epochs()) {
       if (epoch < std::min(begin, end)) limit.add_epochs(epoch);
     }

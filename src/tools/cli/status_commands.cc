@@ -97,7 +97,7 @@ Task<> add_config_diagnostics(Transport& transport, pb::ClusterStatus& status) {
 Task<Status> show_status(const AdminContext& context, StatusOptions options) {
   SHOAL_CO_ASSIGN(pb::ClusterStatus status, co_await fetch_status_with_config_members(context));
   co_await add_config_diagnostics(context.client.get_transport(), status);
-  if (std::ranges::any_of(status.servers(), is_near_full)) co_await add_history_warning(context, status);
+  co_await add_history_warning(context, status);
   if (context.prints_json) {
     print_json(to_json(status));
   } else {

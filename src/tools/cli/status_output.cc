@@ -33,6 +33,11 @@ bool has_damaged_blobs(const pb::ServerStatus& server) {
   return server.state() == pb::ServerStatus::MEMBER && server.diagnostics().scrub().unrepairable_count() > 0;
 }
 
+bool is_near_full(const pb::ServerStatus& server) {
+  return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
+         server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
+}
+
 Json to_json(const pb::SetStatus& set) {
   Json names = Json::array();
   for (const pb::MemberStatus& member : set.members()) names.push_back(member.member().name());
@@ -179,11 +184,6 @@ void print_least_healthy_sets(const pb::ClusterStatus& status, std::size_t print
 }
 
 }  // namespace
-
-bool is_near_full(const pb::ServerStatus& server) {
-  return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
-         server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
-}
 
 bool is_store_healthy(const pb::ClusterStatus& status) {
   return is_store_available(status) && !status.is_store_rolled_back() &&

@@ -11,7 +11,6 @@ namespace shoal {
 // "no_volume", "recovering", "unavailable", "degraded" or "healthy".
 std::string get_health_name(const pb::ClusterStatus& status);
 
-bool is_near_full(const pb::ServerStatus& server);
 bool is_store_healthy(const pb::ClusterStatus& status);
 Json to_json(const pb::ClusterStatus& status);
 // At most 24 lines, whatever the size of the cluster.

@@ -6,7 +6,6 @@ import json
 import os
 import signal
 import threading
-import time
 
 from harness import (
     MIB,
@@ -18,7 +17,6 @@ from harness import (
     require_within,
     run_shoal,
     run_test,
-    start_thread,
     write_file,
 )
 from harness.trees import compare_trees, describe_tree
@@ -37,7 +35,8 @@ class Pipeline:
         self.root, self.published_count, self.stop_event = root, 0, threading.Event()
         os.mkdir(root + "/staging")
         os.mkdir(root + "/output")
-        self.thread = start_thread(self.publish_files)
+        self.thread = threading.Thread(target=self.publish_files, daemon=True)
+        self.thread.start()
 
     def publish_files(self):
         while not self.stop_event.wait(0.01):
@@ -69,12 +68,6 @@ def take_snapshot(cluster, pipeline, name):
     return problems, describe_tree(view)
 
 
-def kill_leader(cluster, set_id, delay_seconds):
-    process_id = cluster.get_pid(cluster.get_leader(set_id))
-    time.sleep(delay_seconds)
-    os.kill(process_id, signal.SIGKILL)
-
-
 def check_promise():
     cluster = LocalCluster(6, widening_threshold=64)
     cluster.run_checked("project", "create", "/project")
@@ -83,7 +76,9 @@ def check_promise():
     results = {"before": take_snapshot(cluster, pipeline, "before")}
     cluster.add_servers(3)
     results["growth"] = take_snapshot(cluster, pipeline, "growth")
-    killer = start_thread(kill_leader, cluster, cluster.locate_path("/project")["inode"]["set_id"], 0.3)
+    leader = cluster.get_leader(cluster.locate_path("/project")["inode"]["set_id"])
+    killer = threading.Timer(0.3, os.kill, (cluster.get_pid(leader), signal.SIGKILL))
+    killer.start()
     results["failover"] = take_snapshot(cluster, pipeline, "failover")
     killer.join()
     run_shoal("cluster", "up", cluster.directory)

@@ -14,7 +14,8 @@ constexpr Duration kNow = 1799524800s;
 class TimeParserTest : public testing::Test {
  protected:
   void SetUp() override {
-    ::setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3", 1);  // NOLINT(concurrency-mt-unsafe): the test has one thread.
+    ::setenv("TZ", "CET-1CEST,M3.5.0,M10.5.0/3",
+             1);  // NOLINT(concurrency-mt-unsafe): the test has one thread.
     ::tzset();
   }
 };

@@ -71,7 +71,8 @@ Task<Result<Attributes>> lookup_parent(Client& client, const std::filesystem::pa
 Task<Status> apply_policy(ProjectSession& session, ProjectId project_id, const ProjectOptions& options) {
   if (!options.policy) co_return {};
   SHOAL_CO_TRY(co_await set_snapshot_policy(session.client.get_router(), project_id, *options.policy));
-  SHOAL_CO_ASSIGN(const auto catalog, co_await fetch_snapshot_catalog(session.client.get_router(), project_id));
+  SHOAL_CO_ASSIGN(const auto catalog,
+                  co_await fetch_snapshot_catalog(session.client.get_router(), project_id));
   if (!session.context.prints_json) fmt::print("Snapshots: {}\n", format_policy(catalog));
   co_return {};
 }
@@ -168,7 +169,7 @@ void add_project_commands(CLI::App& parent) {
   CLI::App& set = add_project_action(
       group, "set", "Change the limits or the snapshot policy of a project",
       {"shoal project set --config admin.toml /genomes --max-bytes 200TiB --max-files none",
- "shoal project set --config admin.toml /genomes --keep hourly=24,daily=30 --undo-window 6h"},
+       "shoal project set --config admin.toml /genomes --keep hourly=24,daily=30 --undo-window 6h"},
       [options](ProjectSession& session) { return change_project(session, *options); });
   add_project_path(set, options->path)->required();
   add_limit_options(set, options->changes);

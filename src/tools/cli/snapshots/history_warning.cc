@@ -15,6 +15,14 @@ constexpr Duration kSurveyTimeout = 2s;
 constexpr std::size_t kMaxConcurrentProjectCount = 32;
 constexpr std::size_t kNamedProjectCount = 3;
 
+// Twice the share below which a server is near full, because the reserve is part of it.
+constexpr std::uint64_t kWarningAvailablePercent = 20;
+
+bool is_short_of_space(const pb::ServerStatus& server) {
+  return server.is_alive() && server.state() == pb::ServerStatus::MEMBER &&
+         server.available_bytes() < server.server().capacity_bytes() / 100 * kWarningAvailablePercent;
+}
+
 using ProjectsBySize = std::multimap<std::uint64_t, InodeId, std::greater<>>;
 
 // Every owner of slots keeps the history of the same projects.
@@ -27,7 +35,8 @@ Task<Result<ProjectsBySize>> fetch_history_sizes(Router& router) {
   for (const InodeId project_id : project_ids) calls.push_back(fetch_history_size(router, project_id));
   ProjectsBySize projects;
   int index = 0;
-  for (const auto& size : co_await await_all(router.get_loop(), std::move(calls), kMaxConcurrentProjectCount)) {
+  for (const auto& size :
+       co_await await_all(router.get_loop(), std::move(calls), kMaxConcurrentProjectCount)) {
     SHOAL_CO_TRY(size);
     if (*size != 0) projects.emplace(*size, project_ids[index]);
     ++index;
@@ -38,7 +47,9 @@ Task<Result<ProjectsBySize>> fetch_history_sizes(Router& router) {
 }  // namespace
 
 Task<> add_history_warning(const AdminContext& context, pb::ClusterStatus& status) {
-  Result<VolumeLayout> layout = co_await discover_layout(context.client, context.settings.servers, kSurveyTimeout);
+  if (std::ranges::none_of(status.servers(), is_short_of_space)) co_return;
+  Result<VolumeLayout> layout =
+      co_await discover_layout(context.client, context.settings.servers, kSurveyTimeout);
   if (!layout) co_return;
   Router router(context.client.get_transport(), *layout, {context.settings.servers, kSurveyTimeout});
   const Result<ProjectsBySize> projects = co_await fetch_history_sizes(router);
@@ -54,13 +65,15 @@ Task<> add_history_warning(const AdminContext& context, pb::ClusterStatus& statu
   std::vector<std::string> items;
   for (const auto& [size, project_id] : *projects) {
     const auto path = paths.find(std::max(project_id, kRootInodeId));
-    items.push_back(fmt::format("{} {}", path != paths.end() ? escape_name(path->second) : fmt::format("project {}", project_id),
-                                format_rounded_size(size)));
+    items.push_back(fmt::format(
+        "{} {}", path != paths.end() ? escape_name(path->second) : fmt::format("project {}", project_id),
+        format_rounded_size(size)));
   }
-  status.add_warnings(fmt::format(
-      "snapshots hold {} of removed or overwritten data ({}). To free it, run `shoal snapshot remove` or shorten "
-      "the undo window",
-      format_rounded_size(total_size), format_short_list(items, kNamedProjectCount)));
+  status.add_warnings(
+      fmt::format("snapshots hold {} of removed or overwritten data ({}). To free it, run `shoal snapshot "
+                  "remove` or shorten "
+                  "the undo window",
+                  format_rounded_size(total_size), format_short_list(items, kNamedProjectCount)));
   auto& warnings = *status.mutable_warnings();
   std::rotate(warnings.pointer_begin(), warnings.pointer_end() - 1, warnings.pointer_end());
 }

@@ -4,7 +4,8 @@
 
 namespace shoal {
 
-// Adds a first warning that names the projects with the most history, unless none has any or a set is silent.
+// If a server is short of space, adds a first warning that names the projects with the most history. Adds
+// none while a set is silent.
 Task<> add_history_warning(const AdminContext& context, pb::ClusterStatus& status);
 
 }  // namespace shoal
