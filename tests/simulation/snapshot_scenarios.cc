@@ -282,8 +282,9 @@ void run_snapshots_under_faults(Simulation& simulation) {
   for (const Mix mix : {Mix::kAll, Mix::kNames, Mix::kContent}) bed.add_writer(mix);
   bed.make_changes(10);
   FaultPlan plan = FaultPlan::generate(random);
-  plan.faults = {kCrash,     kPowerLoss, kSetOutage, kPlannedStop, kPause, kIsolation, kUnreliableNetwork,
-                 kClockJump, kWipedDisk, kGrowth,    kGrowth,      kDrain};
+  // A damaged disk can lead to a recovery, which evicts the writers.
+  plan.faults = {kCrash,     kPowerLoss,   kSetOutage, kPlannedStop, kPause, kIsolation, kUnreliableNetwork,
+                 kClockJump, kReplacement, kGrowth,    kGrowth,      kDrain};
   FaultInjector injector(bed.test_bed, std::move(plan));
   bed.start_workload(/*has_undo_window=*/random.generate_bool());
   for (int round_index = 0; round_index < 12; ++round_index) {

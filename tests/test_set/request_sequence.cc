@@ -117,6 +117,9 @@ class RequestSequence {
     const google::protobuf::Descriptor& type = *pb::SetRequest::descriptor();
     fill_field(request, choose_bool() ? type.FindFieldByNumber(choose_element(kFrequentOperations))
                                       : choose_field(*type.FindOneofByName("operation")));
+    // The operations of other roles are all refused alike, and must not crowd out the rest.
+    if (!find_operation(request)->roles.contains(Role::kClient))
+      fill_field(request, choose_field(*type.FindOneofByName("operation")));
     if (request.has_execute() && choose_bool()) request.mutable_execute()->clear_transaction();
     const Operation& operation = *find_operation(request);
     if (operation.slot_scope == SlotScope::kSlotList || operation.slot_scope == SlotScope::kSlotOrSlotList) {
