@@ -29,15 +29,17 @@ check_python_types() {
 # A module may include only itself and its direct or indirect dependencies in CMakeLists.txt.
 check_module_includes() {
   local -A allowed_patterns=([proto]=proto)
-  local directory module dependencies dependency status=0
+  local directory directories module dependencies dependency status=0
   while read -r directory dependencies; do
     module=${directory##*/}
-    allowed_patterns[$module]=$directory
+    mapfile -t directories < <(echo "$directory" &&
+      sed -nE "s/^add_module_directory\(shoal_$module (.*)\)/\1/p" CMakeLists.txt)
+    allowed_patterns[$module]=$(IFS='|' && echo "${directories[*]}")
     for dependency in $dependencies; do
       [[ $dependency == shoal_* ]] && allowed_patterns[$module]+="|${allowed_patterns[${dependency#shoal_}]}"
     done
     grep --recursive --line-number --perl-regexp "^#include \"(?!(${allowed_patterns[$module]}|shoal)/)\\w+/" \
-      "src/$directory" && status=1
+      "${directories[@]/#/src/}" && status=1
   done < <(tr '\n' ' ' <CMakeLists.txt | grep --only-matching --perl-regexp 'add_shoal_module\(\K[^)]*')
   return "$status"
 }

@@ -26,11 +26,11 @@ TEST(ResultDeathTest, AccessToAnErrorAborts) {
 }
 
 TEST(ErrorTest, MapsErrnoInBothDirections) {
-  for (const int error_number : {ENOENT, EEXIST, ENOTEMPTY, ENOSPC, EACCES, ESTALE, EIO}) {
+  for (const int error_number : {ENOENT, EEXIST, ENOTEMPTY, ENOSPC, EACCES, ESTALE, EIO, EXDEV, EDQUOT}) {
     EXPECT_EQ(to_errno(make_system_error(error_number, "open").code), error_number);
   }
   EXPECT_EQ(make_system_error(ENOENT, "open a").message, "open a: No such file or directory");
-  EXPECT_EQ(make_system_error(EXDEV, "rename").code, ErrorCode::kIo);
+  EXPECT_EQ(make_system_error(ENOTTY, "ioctl").code, ErrorCode::kIo);
   EXPECT_EQ(to_errno(ErrorCode::kNotLeader), EIO);
 }
 
