@@ -14,9 +14,9 @@ constexpr int kMaxFollowedLinkCount = 40;  // As on Linux.
 }  // namespace
 
 Task<Result<PathWalker>> PathWalker::walk_to_parent(Client& client, const Caller& caller,
-                                                    std::string_view path) {
+                                                    std::string_view path, LeasedDirectories* cache) {
   SHOAL_CO_ASSIGN(const Attributes root, co_await client.get_permissions(client.get_root_id()));
-  PathWalker walker(client, caller, root);
+  PathWalker walker(client, caller, root, cache);
   SHOAL_CO_TRY(walker.push_components(path));
   SHOAL_CO_TRY(co_await walker.resolve_components());
   co_return std::move(walker);
@@ -32,6 +32,7 @@ Status PathWalker::push_components(std::string_view path) {
   if (pending_components_.empty() && path.ends_with('/')) has_trailing_slash_ = true;
   const std::vector<std::string> names = absl::StrSplit(std::string(path), '/', absl::SkipEmpty());
   pending_components_.insert(pending_components_.end(), names.rbegin(), names.rend());
+  directories_.reserve(directories_.size() + names.size());
   return {};
 }
 
@@ -54,17 +55,22 @@ Task<Status> PathWalker::resolve_components() {
     } else if (pending_components_.empty()) {
       name_ = std::move(name);
     } else {
-      SHOAL_CO_TRY(co_await enter_directory(std::move(name)));
+      Location location{get_directory().inode_id, std::move(name)};
+      if (const Attributes* leased = cache_ != nullptr ? cache_->find_directory(location) : nullptr) {
+        directories_.push_back(*leased);
+      } else {
+        SHOAL_CO_TRY(co_await enter_directory(std::move(location)));
+      }
     }
   }
   co_return {};
 }
 
-Task<Status> PathWalker::enter_directory(std::string name) {
-  SHOAL_CO_ASSIGN(const Resolved resolved,
-                  co_await client_.resolve({get_directory().inode_id, std::move(name)}));
+Task<Status> PathWalker::enter_directory(Location location) {
+  SHOAL_CO_ASSIGN(const Resolved resolved, co_await client_.resolve(location));
   if (S_ISLNK(resolved.attributes.mode)) co_return co_await push_link_target(resolved.attributes);
   if (!S_ISDIR(resolved.attributes.mode)) co_return ErrorCode::kNotDirectory;
+  if (cache_ != nullptr) cache_->add_directory(location, resolved.attributes);
   directories_.push_back(resolved.attributes);
   co_return {};
 }

@@ -22,7 +22,7 @@ Status Volume::check_access(const Attributes& inode, int access_mask) const {
 }
 
 Task<Result<PathWalker>> Volume::walk_to_parent(std::string_view path) {
-  return PathWalker::walk_to_parent(client_, caller_, path);
+  return PathWalker::walk_to_parent(client_, caller_, path, &directories_);
 }
 
 Task<Result<Attributes>> Volume::get_attributes(std::string_view path, LastSymlink last_symlink) {

@@ -46,6 +46,7 @@ class Volume {
   Client& client_;
   Caller caller_;
   LockTable lock_table_;
+  LeasedDirectories directories_{client_};
 };
 
 }  // namespace shoal::posix
