@@ -103,4 +103,5 @@ struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the
   shoal::c_api::LoopThread thread;
   std::unique_ptr<shoal::c_api::Connection> connection;
   std::atomic<std::size_t> open_handle_count = 0;
+  std::atomic<bool> may_buffer_writes = false;  // A file has been opened with SHOAL_O_WRITE_BEHIND.
 };

@@ -44,6 +44,7 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
       std::unique_ptr<OpenFile> handle;
       if ((flags & (SHOAL_O_WRITE_BEHIND | O_DSYNC)) == SHOAL_O_WRITE_BEHIND) {
+        client->may_buffer_writes = true;
         SHOAL_CO_ASSIGN(handle,
                         map_missing_inode(co_await volume.get_client().open_buffered_file(inode.inode_id)));
       } else {
@@ -162,7 +163,14 @@ extern "C" int shoal_fsync(shoal_file* file) {
 extern "C" int shoal_close(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
-    return file->client.thread.run_task([&]() -> Task<Status> {
+    shoal_client& client = file->client;
+    // With nothing to save or release, the caller need not wait for the loop.
+    if (!file->locks && !(file->is_writable() && client.may_buffer_writes)) {
+      SHOAL_TRY(client.thread.post_callback([file] { delete file; }));
+      --client.open_handle_count;
+      return {};
+    }
+    return client.thread.run_task([&]() -> Task<Status> {
       const std::unique_ptr<shoal_file> handle(file);
       const Status synced = handle->is_writable() ? co_await handle->file->sync_writes() : Status();
       const Status released =

@@ -3,7 +3,7 @@
 
 #include "c_api/call.h"
 
-// All members but `client` and `flags` belong to the loop's thread.
+// All members but `client` and `flags` belong to the loop's thread until shoal_close.
 struct shoal_file {  // NOLINT(readability-identifier-naming): declared in the C header.
   [[nodiscard]] bool is_writable() const { return (flags & O_ACCMODE) != O_RDONLY; }
   // The handle owns its locks, as an open file description does.

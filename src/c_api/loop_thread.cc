@@ -38,6 +38,13 @@ void LoopThread::post_and_wait(Callback callback, Waiter& waiter) {
   if (has_failed_) thread_.wait_until_stopped();
 }
 
+Status LoopThread::post_callback(Callback callback) {
+  SHOAL_TRY(check_process());
+  throw_if_failed();
+  get_loop().post_from_other_thread(std::move(callback));
+  return {};
+}
+
 void LoopThread::throw_if_failed() const {
   if (has_failed_) throw ClientFailure(failure_);
 }

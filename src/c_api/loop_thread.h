@@ -48,6 +48,9 @@ class LoopThread final : private FatalErrorHandler {
     return start_and_wait(make_task, static_cast<decltype(make_task())*>(nullptr));
   }
 
+  // Does not wait. The loop calls `callback` before it starts any later task. Thread-safe.
+  Status post_callback(Callback callback);
+
  private:
   struct Waiter : boost::intrusive::list_base_hook<> {
     void wake_once();
