@@ -157,7 +157,7 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   command.mutable_request()->set_clock(context_.router.get_clock());
   SHOAL_CO_TRY(co_await context_.propose_for_slot(get_slot(directory_id), std::move(command)));
   // From the leased permissions, a mount learns that it should not read the times for a permission check.
-  tasks_.spawn(leases_.remove_marks({make_inode_key(directory_id)}));
+  tasks_.spawn(leases_.refresh_leases(make_inode_key(directory_id)));
   co_return co_await remove_obsolete_entries(directory_id);
 }
 

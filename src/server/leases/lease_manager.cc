@@ -69,6 +69,11 @@ Task<Status> LeaseManager::remove_marks(std::vector<std::string> keys) {
   co_return {};
 }
 
+Task<> LeaseManager::refresh_leases(std::string key) {
+  static_cast<void>(co_await remove_marks(std::vector{key}));
+  recall_times_.erase(key);
+}
+
 Task<Status> LeaseManager::remove_mark_batch(std::span<std::string> keys) {
   pb::SetCommand command;
   RevocationList revocations;

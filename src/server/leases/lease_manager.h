@@ -64,6 +64,8 @@ class LeaseManager {
   Task<Status> revoke(std::string key, pb::SetCommand& command, RevocationList& revocations);
   // Revokes the leases on `keys` and removes their marks.
   Task<Status> remove_marks(std::vector<std::string> keys);
+  // As remove_marks, for a change that does not recur. `key` can then be leased again at once.
+  Task<> refresh_leases(std::string key);
 
   // Asks the clients that marks in `slots` name to contact the leader that inherits them.
   void announce_successor(const SlotSet& slots, SetId successor_id);
