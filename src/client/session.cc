@@ -32,6 +32,7 @@ Session::Session(Transport& transport, RouterOptions options)
       content(transport.get_loop()),
       wide_directories_(kWideDirectoryCacheSize),
       hints_(kHintCacheSize),
+      new_files_(kHintCacheSize),
       recalls_(transport, id, [this](const pb::Recall& recall) { handle_recall(recall); }) {
   router.enable_standby_connections();
   router.set_session_id(id);
@@ -138,6 +139,15 @@ void Session::set_hint(const Location& location, const pb::Entry* entry) {
   } else {
     hints_[hash] = {entry->inode_id(), entry->file_type()};
   }
+}
+
+void Session::record_new_file(const Location& location, InodeId inode_id) {
+  new_files_[hash_name(location.directory_id, location.name)] = inode_id;
+}
+
+InodeId Session::take_new_file(const Location& location) {
+  InodeId* inode_id = new_files_.find(hash_name(location.directory_id, location.name));
+  return inode_id != nullptr ? std::exchange(*inode_id, 0) : 0;
 }
 
 void Session::handle_recall(const pb::Recall& recall) {

@@ -69,6 +69,10 @@ class Session {
 
   // What a name last referred to. A hint saves a round trip when a plan is made, and servers verify it.
   void set_hint(const Location& location, const pb::Entry* entry);
+  // The same for the file that this session has created under a name. take_new_file returns 0 if it is
+  // unknown.
+  void record_new_file(const Location& location, InodeId inode_id);
+  InodeId take_new_file(const Location& location);
   // For a name that the session is about to change. Its earlier lookups no longer count towards a lease.
   std::optional<pb::Entry> take_hint(const Location& location);
 
@@ -145,7 +149,8 @@ class Session {
 
   RetryIdAllocator retry_ids_{id};
   GenerationCache<InodeId, DirectoryChange> wide_directories_;
-  GenerationCache<std::uint64_t, Hint> hints_;  // By name hash.
+  GenerationCache<std::uint64_t, Hint> hints_;         // By name hash.
+  GenerationCache<std::uint64_t, InodeId> new_files_;  // The same.
   GenerationCache<InodeId, ProjectId> directory_projects_{16384};
   absl::btree_map<InodeId, OpenInode> open_inodes_;
   MonotonicTime next_renewal_time_;                          // Of the open inodes that no heartbeat renews.

@@ -113,6 +113,7 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
     co_return placer.record_result(placement, status.code()) ? ErrorCode::kNeedsTransaction : status;
   };
   SHOAL_CO_TRY(co_await run_insertion(*session_, location, plan));
+  if (S_ISREG(file.mode)) session_->record_new_file(location, attributes.inode_id());
   co_return session_->import_attributes(attributes);
 }
 

@@ -20,10 +20,12 @@ class Rename {
         may_replace_(mode == RenameMode::kReplace),
         checked_(checked),
         source_hint_(session.take_hint(source_)),
-        target_(session.take_hint(destination_)) {}
+        target_(session.take_hint(destination_)),
+        new_file_id_(session.take_new_file(source_)) {}
 
   Task<Status> try_once(Transaction& transaction) {
     replaced_directory_id_ = 0;
+    const InodeId new_file_id = std::exchange(new_file_id_, 0);
     pb::Step remove =
         make_remove_entry(session_.make_entry_name(source_), pb::Step::RemoveEntry::PURPOSE_RENAME);
     pb::Step insert;
@@ -54,6 +56,8 @@ class Rename {
     }
 
     transaction.set_decision_slot(destination_slot);
+    // The link drop of a target would need the same lock if both names have one inode.
+    if (new_file_id != 0 && !target_) expect_source(new_file_id, S_IFREG, remove);
     SHOAL_CO_TRY(co_await transaction.prepare(std::move(remove)));
     untouched_inode_id_ = transaction.get_outcome().untouched_inode_id();
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
@@ -88,12 +92,17 @@ class Rename {
     return S_ISDIR(entry.file_type()) && source_.directory_id != destination_.directory_id;
   }
 
+  // `remove` is then refused for another inode, and saves the request of touch_inode if it can.
+  void expect_source(InodeId inode_id, std::uint32_t file_type, pb::Step& remove) {
+    pb::Step::RemoveEntry& removal = *remove.mutable_remove_entry();
+    removal.set_removed_inode_id(inode_id);
+    removal.set_updates_change_time(!S_ISDIR(file_type) && get_slot(inode_id) == get_step_slot(remove));
+    removal.set_project_id(session_.guess_project(source_.directory_id));
+  }
+
   Task<Status> rename_in_parallel(Transaction& transaction, pb::Step remove, pb::Step insert) {
-    remove.mutable_remove_entry()->set_removed_inode_id(source_hint_->inode_id());
-    remove.mutable_remove_entry()->set_updates_change_time(
-        !S_ISDIR(source_hint_->file_type()) && get_slot(source_hint_->inode_id()) == get_step_slot(remove));
-    source_hint_->set_project_id(session_.guess_project(source_.directory_id));
-    remove.mutable_remove_entry()->set_project_id(source_hint_->project_id());
+    expect_source(source_hint_->inode_id(), source_hint_->file_type(), remove);
+    source_hint_->set_project_id(remove.remove_entry().project_id());
     *insert.mutable_insert_entry()->mutable_entry() = *source_hint_;
     SHOAL_CO_TRY(co_await transaction.commit_in_parallel(std::move(remove), std::move(insert)));
     renamed_directory_id_ = transaction.get_outcome().renamed_directory_id();
@@ -148,7 +157,8 @@ class Rename {
   CheckedRename checked_;
   std::optional<pb::Entry> source_hint_;
   std::optional<pb::Entry> target_;  // What the destination name is expected to refer to.
-  bool was_refused_ = false;         // Then nothing is assumed to be on the same set.
+  InodeId new_file_id_;  // What the session has created under the source name, or 0. For the first attempt.
+  bool was_refused_ = false;  // Then nothing is assumed to be on the same set.
   InodeId untouched_inode_id_ = 0;
   InodeId renamed_directory_id_ = 0;
   InodeId replaced_directory_id_ = 0;
