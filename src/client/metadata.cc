@@ -27,13 +27,8 @@ Task<Result<pb::Inode>> fetch_inode(Session& session, InodeId inode_id) {
   co_return std::move(*reply.response.mutable_inode());
 }
 
-Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const AttributeChanges& changes,
-                                      std::shared_ptr<LockGrant> grant) {
-  // The earlier writes must not clear a bit that this change sets.
-  if ((changes.permissions.value_or(0) & ~changes.kept_permissions & (S_ISUID | S_ISGID)) != 0)
-    session.unprivileged_writes.erase(inode_id);
-  pb::SetRequest request;
-  pb::SetAttributes& update = *request.mutable_set_attributes();
+pb::SetAttributes encode_changes(InodeId inode_id, const AttributeChanges& changes) {
+  pb::SetAttributes update;
   update.set_inode_id(inode_id);
   if (changes.permissions) update.set_permissions(*changes.permissions);
   update.set_kept_permissions(changes.kept_permissions);
@@ -49,6 +44,16 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
   if (changes.modification_time && !update.modification_time_now()) {
     update.set_modification_time(*changes.modification_time);
   }
+  return update;
+}
+
+Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const AttributeChanges& changes,
+                                      std::shared_ptr<LockGrant> grant) {
+  // The earlier writes must not clear a bit that this change sets.
+  if ((changes.permissions.value_or(0) & ~changes.kept_permissions & (S_ISUID | S_ISGID)) != 0)
+    session.unprivileged_writes.erase(inode_id);
+  pb::SetRequest request;
+  *request.mutable_set_attributes() = encode_changes(inode_id, changes);
   const SetReply reply =
       co_await call_under_grant(session, std::move(grant), get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
@@ -91,6 +96,12 @@ void Client::record_read(InodeId inode_id, std::int64_t known_access_time) {
 
 Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChanges changes) {
   const std::shared_ptr<WriteQueue> queue = get_write_queue(inode_id);
+  if (queue->has_writes()) {
+    if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
+    const std::optional<pb::Attributes> saved =
+        co_await queue->try_save_with_changes(encode_changes(inode_id, changes));
+    if (saved) co_return session_->import_attributes(*saved);
+  }
   const WriteQueue::Exclusion exclusion = co_await queue->exclude_writes();
   if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;

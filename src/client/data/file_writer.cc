@@ -353,11 +353,13 @@ Task<Result<pb::Outcome>> FileWriter::append(Bytes content, std::optional<std::u
   return append_pieces({std::move(content)}, expected_size, turn_id);
 }
 
-Task<Status> FileWriter::append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
-                                      std::int64_t modification_time) {
+Task<Result<pb::Outcome>> FileWriter::append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
+                                                   std::int64_t modification_time,
+                                                   const pb::SetAttributes* time_changes) {
   grant_.reset();  // The writes precede the session's locks.
   buffering_time_ = modification_time;
-  co_return to_status(co_await append_pieces(std::move(pieces), expected_size, /*turn_id=*/0));
+  time_changes_ = time_changes;
+  return append_pieces(std::move(pieces), expected_size, /*turn_id=*/0);
 }
 
 // The inode's leader performs an append that carries its content, and gives a larger one an epoch.
@@ -377,6 +379,7 @@ Task<Result<pb::Outcome>> FileWriter::append_pieces(std::vector<Bytes> pieces,
     request.mutable_append()->set_buffering_time(buffering_time_);
     request.mutable_append()->set_attempt_index(attempt_index);
     request.mutable_append()->set_turn_id(turn_id);
+    if (time_changes_ != nullptr) *request.mutable_append()->mutable_time_changes() = *time_changes_;
     if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
     const SetReply reply = co_await call_under_page_lease(std::move(request), payloads);
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {

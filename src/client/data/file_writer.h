@@ -34,9 +34,10 @@ class FileWriter {
   // Fails with kBusy if the file's size differs from `expected_size`.
   Task<Result<pb::Outcome>> append(Bytes content, std::optional<std::uint64_t> expected_size,
                                    std::uint64_t turn_id);
-  // As append, for the buffered writes of a WriteQueue.
-  Task<Status> append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
-                            std::int64_t modification_time);
+  // As append, for the buffered writes of a WriteQueue. `time_changes` may be null; see pb::Append.
+  Task<Result<pb::Outcome>> append_batch(std::vector<Bytes> pieces, std::uint64_t expected_size,
+                                         std::int64_t modification_time,
+                                         const pb::SetAttributes* time_changes);
   // After a write has failed with kNoSpace, returns the length of its prefix that has taken effect.
   [[nodiscard]] std::size_t get_applied_length() const { return applied_length_; }
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
@@ -92,6 +93,7 @@ class FileWriter {
   std::map<SetId, pb::SetClock> chunk_clocks_;
   std::size_t applied_length_ = 0;
   std::int64_t buffering_time_ = 0;  // Not 0 in append_batch.
+  const pb::SetAttributes* time_changes_ = nullptr;
 };
 
 }  // namespace shoal

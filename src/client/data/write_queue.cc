@@ -1,6 +1,7 @@
 #include "client/data/write_queue.h"
 
 #include "client/data/file_writer.h"
+#include "protocol/time_changes.h"
 
 namespace shoal {
 namespace {
@@ -82,6 +83,16 @@ Task<WriteQueue::Exclusion> WriteQueue::exclude_writes() {
   co_return std::move(exclusion);
 }
 
+Task<std::optional<pb::Attributes>> WriteQueue::try_save_with_changes(pb::SetAttributes changes) {
+  if (next_batch_.length == 0 || end_offset_ > kChunkSize || exclusion_count_ != 0 ||
+      !changes_only_times(changes))
+    co_return std::nullopt;
+  const auto time_changes = std::make_shared<TimeChanges>(TimeChanges{.changes = std::move(changes)});
+  next_batch_.time_changes = time_changes;
+  const Exclusion exclusion = co_await exclude_writes();
+  co_return std::move(time_changes->result);
+}
+
 Task<> WriteQueue::send_batches(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access) {
   const PageLease::Pin pin = std::move(unleased_access);  // It must end before `self`.
   while (self->has_writes()) {
@@ -97,12 +108,17 @@ Task<> WriteQueue::send_batch() {
   const MonotonicTime start_time = session_.get_loop().now();
   PageLease::Access access;
   FileWriter writer(session_, inode_id_, *page_lease_, access);
-  const Status status = co_await writer.append_batch(batch.content.take_parts(), end_offset_ - batch.length,
-                                                     batch.modification_time);
+  const std::shared_ptr<TimeChanges> time_changes = batch.time_changes.lock();
+  const pb::SetAttributes* changes = time_changes ? &time_changes->changes : nullptr;
+  const Result<pb::Outcome> outcome = co_await writer.append_batch(
+      batch.content.take_parts(), end_offset_ - batch.length, batch.modification_time, changes);
+  if (outcome && time_changes &&
+      (!changes->has_checked_uid() || changes->checked_uid() == outcome->attributes().uid()))
+    time_changes->result = outcome->attributes();
   session_.write_budget.record_batch_duration(session_.get_loop().now() - start_time);
   session_.write_budget.release_bytes(batch.charged_bytes);
   finished_count_ = count;
-  if (!status) discard_writes(status.error());
+  if (!outcome) discard_writes(outcome.error());
   batch_finished_.notify_all();
 }
 

@@ -32,6 +32,9 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   Task<> drain_writes();
   // Also drains.
   Task<Exclusion> exclude_writes();
+  // Saves the buffered writes and then `changes` in one commit, and returns the resulting attributes. Returns
+  // no value if the caller must send `changes` itself.
+  Task<std::optional<pb::Attributes>> try_save_with_changes(pb::SetAttributes changes);
 
   [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
   // Fails if writes were lost since get_loss_count returned `loss_count`.
@@ -41,11 +44,17 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   void set_loss_handler(std::function<void(const Status&)> handler) { loss_handler_ = std::move(handler); }
 
  private:
+  struct TimeChanges {
+    pb::SetAttributes changes;
+    std::optional<pb::Attributes> result;
+  };
+
   struct Batch {
     ChunkMerger content;
     std::uint64_t length = 0;
     std::size_t charged_bytes = 0;
-    std::int64_t modification_time = 0;  // Of the last write.
+    std::int64_t modification_time = 0;       // Of the last write.
+    std::weak_ptr<TimeChanges> time_changes;  // Their owner holds an Exclusion, so they follow every write.
   };
 
   static Task<> send_batches(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access);

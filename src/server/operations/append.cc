@@ -1,8 +1,10 @@
 // Appends the payload to a file, or grants a data epoch for a longer append.
+#include "protocol/time_changes.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 #include "state/namespace/file_data.h"
+#include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {
@@ -17,6 +19,11 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   const std::uint64_t length = request.append().length();
   SHOAL_TRY(validate_file_size(length));
   SHOAL_TRY(require(length != 0, "an append has length=0"));
+  if (const pb::Append& append = request.append(); append.has_time_changes()) {
+    SHOAL_TRY(require(
+        append.time_changes().inode_id() == append.inode_id() && changes_only_times(append.time_changes()),
+        "time_changes may change only the times of inode_id={}", append.inode_id()));
+  }
   return validate_limit("length", length, kMaxReservedBytes);
 }
 
@@ -31,7 +38,10 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
     return publish_append(context.state, request.append(), context.command.staged_append(),
                           context.payload_size, context.outcome);
   }
-  return append_to_file(context.state, request.append(), context.payload_size, context.outcome);
+  SHOAL_TRY(append_to_file(context.state, request.append(), context.payload_size, context.outcome));
+  if (!request.append().has_time_changes()) return {};
+  const Status status = set_attributes(context.state, request.append().time_changes(), context.outcome);
+  return status.code() == ErrorCode::kConflict ? Status() : status;
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {

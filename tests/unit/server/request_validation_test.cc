@@ -100,6 +100,8 @@ TEST(RequestValidation, RefusesMalformedRequests) {
            "write_inode { offset: 18446744073709551615 hole_length: 2 }",
            "write_chunk { chunk_index: 0 }",
            "append { length: 1099511627776 }",
+           "append { inode_id: 2 length: 1 time_changes { inode_id: 3 } }",
+           "append { inode_id: 2 length: 1 time_changes { inode_id: 2 uid: 5 } }",
            "reserve_chunks { begin_index: 1 end_index: 1048576 }",
            "clock: 18446744073709551615 get_attributes: 1",
            "slot: 0 resolve { resolutions { timestamp: 18446744073709551615 } }",
