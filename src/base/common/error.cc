@@ -40,6 +40,7 @@ constexpr auto kErrnoMappings = std::to_array<ErrnoMapping>({
     {ErrorCode::kSymlinkLoop, ELOOP},
     {ErrorCode::kBadHandle, EBADF},
     {ErrorCode::kBusy, EBUSY},
+    {ErrorCode::kTextBusy, ETXTBSY},
     {ErrorCode::kEvicted, ESHUTDOWN},
     {ErrorCode::kCrossProject, EXDEV},
     {ErrorCode::kQuotaExceeded, EDQUOT},

@@ -41,6 +41,7 @@ enum class ErrorCode : std::uint8_t {
   kSymlinkLoop = 40,
   kBadHandle = 41,
   kBusy = 42,
+  kTextBusy = 47,
   kEvicted = 50,  // Final for a session. A mutation may have taken effect before the eviction.
   kCrossProject = 56,
   kQuotaExceeded = 57,

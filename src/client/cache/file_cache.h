@@ -33,6 +33,9 @@ class FileCache {
   virtual void extend_watch(MonotonicTime expiry_time) = 0;
   // Writes back the modified pages in `pages`, and returns once the cache has none of `pages`.
   virtual Task<> remove_pages(PageRanges pages) = 0;
+  // True if a process executes the file. The cache then keeps its page permit, and other sessions' changes
+  // fail.
+  virtual Task<bool> is_executed() { co_return false; }
 
   // For a cache that buffers writes while FileWatches::may_buffer_writes is true.
 

@@ -79,6 +79,18 @@ void FileWatches::end_expired_permit(Watch& watch) const {
     watch.permit.granted_scope = watch.permit.requested_scope = pb::PagePermit::NO_PAGES;
 }
 
+Task<> FileWatches::answer_permit_recall(pb::RecallAcknowledgement& acknowledgement) {
+  pb::PagePermit& recalled = *acknowledgement.mutable_page_permit();
+  const auto watch = watches_.find(recalled.inode_id());
+  const std::shared_ptr<FileCache> cache = watch == watches_.end() ? nullptr : watch->second->cache.lock();
+  // A change under a page lease can be a writeback, whose refusal would lose stores.
+  if (cache && recalled.scope() == pb::PagePermit::NO_PAGES) {
+    const bool is_executed = co_await cache->is_executed();
+    acknowledgement.set_is_executed(is_executed);
+  }
+  if (!acknowledgement.is_executed()) co_await release_permit(recalled);
+}
+
 Task<> FileWatches::release_permit(pb::PagePermit& recalled) {
   const InodeId inode_id = recalled.inode_id();
   const std::shared_ptr<Watch> watch = watches_.contains(inode_id) ? watches_.at(inode_id) : nullptr;

@@ -369,7 +369,7 @@ Task<> FileWatches::apply_change(pb::Recall change) {
   pb::SetRequest request;
   const auto watch = watches_.find(change.inode_id());
   if (change.acknowledgement().has_page_permit()) {
-    co_await release_permit(*change.mutable_acknowledgement()->mutable_page_permit());
+    co_await answer_permit_recall(*change.mutable_acknowledgement());
   } else if (const std::shared_ptr<FileCache> cache =
                  watch == watches_.end() ? nullptr : watch->second->cache.lock()) {
     cache->add_attributes(session_.import_attributes(change.changed_attributes()));

@@ -160,6 +160,7 @@ class FileWatches {
   void end_expired_permit(Watch& watch) const;
   // Replaces `recalled` by its acknowledgement.
   Task<> release_permit(pb::PagePermit& recalled);
+  Task<> answer_permit_recall(pb::RecallAcknowledgement& acknowledgement);
 
   Session& session_;
   std::uint64_t last_permit_sequence_ = 0;

@@ -9,9 +9,6 @@
 namespace shoal {
 namespace {
 
-// The kernel's __FMODE_EXEC: the file is opened by execve.
-constexpr int kOpenForExecution = 040;
-
 bool is_writable(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
 int get_access_mask(int flags) {

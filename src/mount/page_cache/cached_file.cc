@@ -9,6 +9,9 @@ namespace {
 // of a write (journal/quiet-files.md).
 constexpr Duration kQuietPeriod = 3s;
 
+// Read-ahead delays the RELEASE of a program that has ended, and can itself wait for the change.
+constexpr Duration kReadAheadTimeout = 1s;
+
 bool is_before_quiet_period(const Router& router, std::int64_t time_ns) {
   return time_ns * 1ns <= router.estimate_server_time() - kQuietPeriod;
 }
@@ -100,6 +103,16 @@ Task<Result<Bytes>> CachedFile::read_content(OpenFile& file, std::uint64_t offse
     file_.small_content.reset();
   }
   co_return co_await file.read(offset, length);
+}
+
+Task<bool> CachedFile::is_executed() {
+  if (file_.handles.executed == 0) co_return false;
+  const MonotonicTime deadline = file_.loop.now() + kReadAheadTimeout;
+  co_await file_.kernel.wait_for_queued_requests(file_.inode_id);
+  while (!file_.pending_fills.empty() && file_.loop.now() < deadline)
+    co_await sleep_for(file_.loop, kProofPollInterval);
+  co_await file_.kernel.wait_for_queued_requests(file_.inode_id);
+  co_return file_.handles.executed != 0;
 }
 
 bool CachedFile::is_kernel_size(std::uint64_t size) const {

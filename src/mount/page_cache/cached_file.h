@@ -84,6 +84,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
   void add_content(std::uint64_t version, Bytes content) override;
   void extend_watch(MonotonicTime expiry_time) override { file_.kernel_file.set_expiry_time(expiry_time); }
   Task<> remove_pages(PageRanges pages) override { return remover_.remove_pages(std::move(pages)); }
+  Task<bool> is_executed() override;
   [[nodiscard]] bool has_buffered_writes() const override { return write_queue_->has_writes(); }
   Task<> drain_writes() override { return write_queue_->drain_writes(); }
 

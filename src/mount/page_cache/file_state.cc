@@ -10,6 +10,7 @@ void HandleCounts::add_handles(int flags, int delta) {
   if ((flags & O_PATH) != 0) return;
   if (access_mode != O_WRONLY) readable += delta;
   if (access_mode != O_RDONLY) writable += delta;
+  if ((flags & kOpenForExecution) != 0) executed += delta;
   if (access_mode == O_RDWR) read_write += delta;
   if (access_mode != O_RDONLY && (flags & O_APPEND) != 0) append += delta;
 }

@@ -17,6 +17,9 @@ namespace shoal {
 // The period of the checks for a proof that arrives with no event.
 constexpr Duration kProofPollInterval = 200us;
 
+// The kernel's __FMODE_EXEC: the file is opened by execve.
+constexpr int kOpenForExecution = 040;
+
 struct HandleCounts {
   // `flags` are those of open. `delta` is 1 or -1.
   void add_handles(int flags, int delta);
@@ -26,6 +29,7 @@ struct HandleCounts {
   std::int64_t writable = 0;
   std::int64_t read_write = 0;
   std::int64_t append = 0;
+  std::int64_t executed = 0;
 };
 
 // A READ into the page cache. The kernel has locked `pages` until `request` is answered.

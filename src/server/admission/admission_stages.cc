@@ -232,7 +232,8 @@ bool is_space_refusal(ErrorCode code) {
 
 bool is_final_refusal(ErrorCode code) {
   return code == ErrorCode::kConflict || code == ErrorCode::kNotFound || code == ErrorCode::kNotDirectory ||
-         code == ErrorCode::kInvalidArgument || code == ErrorCode::kQuotaExceeded || is_space_refusal(code);
+         code == ErrorCode::kInvalidArgument || code == ErrorCode::kTextBusy ||
+         code == ErrorCode::kQuotaExceeded || is_space_refusal(code);
 }
 
 Task<Status> admit_mutation(AdmissionContext& context, Mutation& mutation) {

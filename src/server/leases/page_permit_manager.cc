@@ -111,9 +111,14 @@ void PagePermitManager::acknowledge_recall(const pb::SetRequest& request) {
   const InodeId inode_id = acknowledgement.page_permit().inode_id();
   const auto file = files_.find(inode_id);
   if (file == files_.end()) return;
-  merge_permit(inode_id, request.session_id(), acknowledgement.page_permit());
-  if (file->second.recall_id != 0 && file->second.recall_id == acknowledgement.recall_id())
-    file->second.acknowledged_session_ids.insert(request.session_id());
+  const bool is_current =
+      file->second.recall_id != 0 && file->second.recall_id == acknowledgement.recall_id();
+  if (acknowledgement.is_executed()) {
+    file->second.is_executed |= is_current;
+  } else {
+    merge_permit(inode_id, request.session_id(), acknowledgement.page_permit());
+    if (is_current) file->second.acknowledged_session_ids.insert(request.session_id());
+  }
   file->second.acknowledged.notify_all();
 }
 
@@ -213,6 +218,7 @@ Task<Status> PagePermitManager::run_recall(const pb::SetRequest& change, Scope a
   file.recall_id = context_.loop.generate_random() | 1U;
   const absl::Cleanup finish = [&] {
     file.recall_id = 0;
+    file.is_executed = false;
     file.acknowledged_session_ids.clear();
     file.changed.notify_all();
   };
@@ -220,6 +226,7 @@ Task<Status> PagePermitManager::run_recall(const pb::SetRequest& change, Scope a
     const MonotonicTime now = context_.loop.now();
     const Holders holders = find_holders(change, allowed_scope);
     if (holders.empty()) co_return {};
+    if (file.is_executed) co_return ErrorCode::kTextBusy;
     if (now >= get_deadline(change)) co_return ErrorCode::kTimeout;
     SHOAL_CO_TRY(context_.state.check_ownership(change));
     if (now >= push_time) {

@@ -32,6 +32,7 @@ class PagePermitManager {
     CountsByScope change_counts{};   // Of the admitted changes, by the greatest scope that they allow.
     CountsByScope request_counts{};  // Of the waiting permit requests.
     std::uint64_t recall_id = 0;     // Of the recall in progress.
+    bool is_executed = false;        // A holder has refused that recall.
     std::set<std::uint64_t> acknowledged_session_ids;
     Notifier changed;
     Notifier acknowledged;
@@ -49,7 +50,7 @@ class PagePermitManager {
     // Call it before each proposal, after the recall of read leases, whose holders then report their permits.
     // If it returns false, call recall_permits.
     bool try_start();
-    // Fails with kTimeout at the request's deadline.
+    // Fails with kTimeout at the request's deadline, and with kTextBusy if a holder executes the file.
     Task<Status> recall_permits();
 
    private:
