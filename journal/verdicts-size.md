@@ -13,19 +13,42 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | A stalled `chmod` restores an old size on a mount without a path | `stalled-chmod-restores-old-size` | Fixed | The append is acknowledged only after a proof and another raise |
 | Invisible callers leave a shrunk file unreadable | `unreachable-file-fails-cached-reads`, `hidden-link-leaves-file-unreadable` | Fixed | Their GETATTR no longer changes the size |
 | Zeros at an end that another client extends | `append-overtakes-reader-of-last-page` | Fixed if the page can be evicted | The test checks the wait for a reference, and fails without the fix. A reader that stays preempted for over 200 ms [still gets zeros](kernel-size.md#reproducing-the-zeros), which is open |
-| Zeros at an end that the same mount extends | None | Open | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
-| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | Open | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs. An internal cached write would not be exact either: with direct handles, `fuse_file_mmap` and `fuse_direct_io` invalidate the page that it would update. So the eviction's timeout still counts as success |
+| Zeros at an end that the same mount extends | None | No fix is possible for a reader outside the mount's PID namespace ([below](#a-page-that-the-kernel-has-removed)). Otherwise open | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
+| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | The same after a truncation or an `mmap`. Open for a page that is still cached | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs. An internal cached write would not be exact either: with direct handles, `fuse_file_mmap` and `fuse_direct_io` invalidate the page that it would update. So the eviction's timeout still counts as success |
 | The position after an append that another overtakes | `append-position-omits-remote-append` | No fix is possible | `fuse_direct_io` adds the reply's count to the offset that it read before any request. The only other reply is an error, which would fail every shared log |
 | `SEEK_END` waits for a page until the watch has expired | `stalled-lseek-uses-unknown-size` | Fixed | The kernel discards the reply for every changed file that has had pages, so the caller removes none |
 | It is preempted for that long | None | No fix is possible | `fuse_file_llseek` reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised |
-| `sendfile` ends at the old size after a third client has seen the new one | None | Open | `filemap_splice_read` returns 0 without a request. Only a raise on every watcher before the commit would prevent that, at one more round trip for each append. Not attempted |
+| `sendfile` ends at the old size after a third client has seen the new one | None | No bug for a short count, which sendfile(2) permits. Open for a result of 0 | `filemap_splice_read` returns 0 without a request. Only a raise on every watcher before the commit would prevent that, at one more round trip for each append. Not attempted |
 | `inotify` on the root reports an internal `open` | `eviction-reports-internal-open` | Fixed | The event goes to the dentry's parent, which is now the sentinels' private directory. A watch of the file itself still reports it, and so does its directory's if the root is locked and a descriptor in `/proc` serves instead |
 | A SETATTR stalls likewise | None | No fix is possible | `fuse_do_setattr` calls `i_size_write` whatever the attribute version |
 | A mount is frozen with its watchdog | `frozen-mount-serves-old-pages` | No fix is possible | A load from a mapped page runs no code of the mount. A server cannot tell a frozen mount from a dead host, and must not wait for that |
-| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. The watchdog could copy and acknowledge that WRITE for the mount. That is not built: every later request and recall of the file would have to wait for the copy, and `syncfs` with the barrier would succeed after a kill that lost it. Failing the WRITE would lose the stores of a pause that no other client notices |
+| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | A clear error. Open in [three cases](fenced-stores.md#what-remains) | The watchdog answers the writeback before the fence, and the mount saves it later. The test gets `EIO`, and got the lost stores before |
 | The watchdog is late with many files or pages | None | Open | Not attempted |
 | `AT_STATX_DONT_SYNC` gives old times | None | No bug | The flag asks for the cached values |
 | It gives 2 PiB | `unsynced-statx-gives-unknown-size` | No fix is possible | It reports `i_size` without a request. `filemap_splice_read` reports the end of the file from the same field, which must therefore exceed every size that the file may have by now |
+
+## A page that the kernel has removed
+
+No second model has checked this form of the argument. It concerns `sendfile` through the page cache: with a cached handle, and with a direct one on Linux 6.1 and 7.3.
+In 6.12.124, `fuse_splice_read` copies through direct I/O for a direct handle, which has no such race.
+
+A file has one byte. The mount has answered the READ of its page P, and the kernel has removed P by itself: in `fuse_file_mmap` or `fuse_direct_io` of a direct handle, or for a smaller size.
+Then one byte is appended. In history A, the `sendfile` that caused the READ has returned. In B, it is preempted between `filemap_get_pages` and the second `i_size_read` of `filemap_splice_read`.
+
+| Step | Why |
+|---|---|
+| The mount gets the same requests | That code sends none after the READ, and `invalidate_complete_folio2` ignores references |
+| It cannot wait for B | The reader holds no lock that the mount can take. `mapping_evict_folio`, `fuse_retrieve` and `fuse_notify_store` find pages only in the mapping, which P has left. A thread outside the mount's PID namespace is not in its `/proc` |
+| It cannot keep P in advance | P is locked and invalid until the reply, and both the reader and the removal can run before any later call of the mount |
+| In A the size must rise | `fuse_write_update_attr` raises it after a successful WRITE. For another client's append, `filemap_splice_read` would otherwise return 0 at the old end for good |
+| So B gets a zero | It copies P up to the new size |
+
+Only an error in both histories avoids that: for the READ of every partial page, so that no program could be mapped, or for every append to a file whose last page was ever cached.
+The argument assumes direct handles. With only cached ones, `mmap` and `write` remove no page, but a truncation still does.
+
+For a visible reader, the mount could wait until each runnable thread with a descriptor of the file has slept or used CPU time. That is a search of all descriptor tables for each append, and is not built.
+The same search is the only exact replacement of the eviction's timeout that was found. A pipe's reference looks like a reader's, so an error at that timeout would let any slow socket or any mapping fail another host's appends.
+`fuse_notify_store` cannot fill the padding first, because it raises the size before it copies.
 
 ## Check by a second model
 

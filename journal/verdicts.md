@@ -43,13 +43,13 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry | [calls](verdicts-calls.md) |
 | A stall loses stores before Linux 6.16 | Fixed | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
-| A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md) |
-| Zeros at a growing end | Fixed if the page can be evicted. Otherwise open | [size](verdicts-size.md) |
+| A stopped mount serves old pages | A clear error for lost stores, with three open cases. No fix if its watchdog is frozen too. Open for a late watchdog | [size](verdicts-size.md), [fenced-stores.md](fenced-stores.md) |
+| Zeros at a growing end | Fixed if the page can be evicted. No fix if the kernel has removed it and the reader is in another PID namespace (no second reading yet). Otherwise open | [size](verdicts-size.md) |
 | A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
 | A truncation overtakes a stalled write | Fixed. Open for a locked page and a cached write | [size](verdicts-size.md) |
-| A read overlaps a write or truncation | Fixed for old bytes. No bug for mixed reads. Open for the size in `sendfile` | [calls](verdicts-calls.md) |
+| A read overlaps a write or truncation | Fixed for old bytes. No bug for mixed reads and a short `sendfile`. Open for a `sendfile` of 0 bytes at the old size | [calls](verdicts-calls.md) |
 | Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. No fix for a directory's lock. Open for leases | [names](verdicts-names.md) |
-| Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host or a locked parent. Otherwise open | [names](verdicts-names.md) |
+| Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host, a locked parent, or `getcwd` on a host that is cut off (no second reading yet). Otherwise open | [names](verdicts-names.md) |
 | `/proc` shows a file as deleted | No fix for a new file. Fixed after a failed `rename`, but open for a destination that only `O_PATH` holds, a second lost race and a caller in another PID namespace | [names](verdicts-names.md) |
 | The position or size after an append or stall | Fixed for a privileged mount without a path, and for an `lseek` that waits for a page. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
 | Old times of a wide directory | Fixed | [names](verdicts-names.md) |
@@ -60,6 +60,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
 | Read-ahead keeps a closed file's lock | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
+| A running program is overwritten | A clear error. No fix while its mount is cut off. Open beside a writable mapping | [running-programs.md](running-programs.md) |
 | *New:* `inotify` reports an internal `open` | Fixed for a watch of the root. Open for one of the file, or with a locked root | [size](verdicts-size.md) |
 | *New:* permissions of an untraceable caller | No bug for `access` and a sticky directory. A clear error for `fchmod`. Fixed in part for `chown`. Otherwise open | [names](verdicts-names.md) |
 
