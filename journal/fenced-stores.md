@@ -19,7 +19,7 @@ and the mount takes the result for a second WRITE while the first is unanswered.
 
 | Case | Reason |
 |---|---|
-| A mount with the barrier, from Linux 6.15 | After a kill, only a failed WRITE is known to fail its `syncfs`, so the watchdog answers none there |
+| A mount with the barrier | Its `syncfs` must fail after a kill that loses an acknowledged WRITE. Before Linux 6.15 the second sentinel should ensure that, but on an emulated 6.12 the test missed its timing in every attempt. So the watchdog answers none there |
 | Over about 128 MiB of modified pages on a stopped mount | The ring is full |
 | The mount stops during its own truncation of the file | The kernel holds writeback back, so there is no WRITE to answer |
 | A direct read into the page lasts from the expiry until the acknowledgement | Its bytes are lost. A running mount reports that after 5 s, but a stopped one does not |

@@ -7,7 +7,7 @@ import os
 import signal
 import subprocess
 
-# Properties: seconds=20 timeout=170 linux=6.16
+# Properties: seconds=20 timeout=170 linux=6.18 needs=loop
 from harness import IS_CONTROL, LocalCluster, get_call_result, require_timing, run_test
 from harness.page_cache import count_pages
 
