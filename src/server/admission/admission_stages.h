@@ -34,7 +34,7 @@ struct AdmissionContext {
   AttachmentFetcher attachments{leader};
   RefusalFence refusals{leader};
   RecordQueues fragmented_chunks{leader.loop};  // The writers of a chunk, since one found it fragmented.
-  MemberBacklog member_backlog;
+  MemberBacklog member_backlog{};
   Notifier proposal_finished{leader.loop};
   std::int64_t proposed_bytes = 0;  // The reservations of the commands that are in the log and not applied.
 };
