@@ -238,7 +238,73 @@ void run_walk_requests(Simulation& simulation) {
   }
 }
 
-const DirectedScenarios kScenarios{{"change-ahead-of-walk", run_change_ahead_of_walk},
+// A client that has listed nothing looks up files of a quiet directory, as git status and interpreters do.
+void run_unlisted_lookups(Simulation& simulation) {
+  constexpr int kFileCount = 30;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1, kNeverWideningThreshold), kNoWorkers);
+  const InodeId parent_id = test_bed.create_file({kRootInodeId, "parent"}, S_IFDIR);
+  const Location directory{parent_id, "directory"};
+  const InodeId directory_id = test_bed.create_file(directory, S_IFDIR);
+  for (int index = 0; index < kFileCount; ++index)
+    test_bed.create_file({directory_id, std::to_string(index)});
+  const Location file{directory_id, "file"};
+  const InodeId file_id = test_bed.create_file(file, S_IFREG, "old");
+  const std::vector<std::pair<Location, Operation>> changes{
+      {file, {.type = kWrite, .inode_id = file_id, .content = "new"}},
+      {file, {.type = kUnlink, .location = file}},
+      {directory, {.type = kUnlink, .location = file}},
+      {directory, {.type = kChangeMode, .inode_id = directory_id, .permissions = 0700}},
+      {directory, {.type = kRename, .location = directory, .destination = {parent_id, "new"}}}};
+  const auto& [location, change] = changes[simulation.get_seed() % changes.size()];
+  simulation.run_for(2s);
+
+  const ClientConnection walker = connect_walker(test_bed);
+  std::size_t request_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    using Request = pb::SetRequest;
+    for (const auto operation : {Request::kLookup, Request::kGetPermissions, Request::kReadBatch})
+      request_count += packet.is_request(operation) ? 1 : 0;
+    return std::optional(Duration::zero());
+  });
+  for (int index = 0; index < kFileCount; ++index) {
+    expect_value(simulation.run_task(walker.client.resolve(directory)), "resolving the directory");
+    expect_value(simulation.run_task(walker.client.get_permissions(directory_id)), "reading permissions");
+    expect_value(simulation.run_task(walker.client.lookup({directory_id, std::to_string(index)})), "lookup");
+  }
+  expect_true(request_count < kFileCount / 2, "{} paths took {} requests", kFileCount, request_count);
+  if (simulation.get_seed() % 2 == 0) simulation.get_network().isolate("walker");
+  test_bed.expect_success(change);
+  simulation.get_network().heal();
+  expect_current_entry(test_bed, walker, location);
+  test_bed.verify_convergence();
+}
+
+// The holder of a directory's attributes misses the recall, and reads them after another client.
+void run_rename_of_leased_directory(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1, kNeverWideningThreshold), kNoWorkers);
+  const InodeId parent_id = test_bed.create_file({kRootInodeId, "parent"}, S_IFDIR);
+  const InodeId directory_id = test_bed.create_file({parent_id, "old"}, S_IFDIR);
+  const ClientConnection walker = connect_walker(test_bed);
+  const ClientConnection renamer = test_bed.connect_client("renamer");
+  simulation.run_for(2s);
+  const auto get_change_time = [&](Client& client) {
+    return expect_value(simulation.run_task(client.get_attributes(directory_id)), "stat").change_time;
+  };
+  get_change_time(walker.client);
+  simulation.get_network().isolate("walker");
+  const Operation& rename = test_bed.start_operation(
+      renamer, {.type = kRename, .location = {parent_id, "old"}, .destination = {parent_id, "new"}});
+  simulation.run_for(20ms);
+  simulation.get_network().heal();
+  const auto earlier_time = get_change_time(test_bed.get_client());
+  expect_true(get_change_time(walker.client) >= earlier_time, "a renamed directory's change time decreased");
+  test_bed.wait_for_return(rename);
+  test_bed.verify_convergence();
+}
+
+const DirectedScenarios kScenarios{{"unlisted-lookups", run_unlisted_lookups},
+                                   {"rename-of-leased-directory", run_rename_of_leased_directory},
+                                   {"change-ahead-of-walk", run_change_ahead_of_walk},
                                    {"rename-during-batch", run_rename_during_batch},
                                    {"dead-walker", run_dead_walker},
                                    {"walk-requests", run_walk_requests}};

@@ -93,6 +93,7 @@ enum class SafetyRule : std::uint8_t {
   kRelayAfterHeartbeat,
   kRenewDirectlyWithoutProxy,
   kRecallShortLeases,
+  kRecallRenamedDirectory,
   kWaitOutShortLeases,
   kDrainShortLeases,
   kRefuseShortLeaseDuringChange,

@@ -11,8 +11,6 @@ constexpr std::size_t kCapacity = 131072;
 // A server lists about this many entries for the cost of one request.
 constexpr std::uint32_t kEntriesPerRequest = 128;
 constexpr Duration kMaxMissInterval = 1s;
-// A read lease and its recall cost about as much as this many of a kernel's lookups.
-constexpr std::uint32_t kLookupsPerReadLease = 16;
 
 }  // namespace
 
@@ -82,10 +80,6 @@ void DirectoryContents::apply_change(const pb::Execute& change, const pb::ShortL
     ++added_count_;
   }
   known->second.version = grant.directory().directory().modified_at();
-}
-
-bool DirectoryContents::count_directory_lookup(InodeId directory_id) {
-  return ++lookup_counts_[directory_id] > kLookupsPerReadLease;
 }
 
 bool DirectoryContents::count_missing_name(const pb::Attributes& directory, MonotonicTime now) {

@@ -33,9 +33,6 @@ class DirectoryContents {
   // Counts a lookup that a server has answered with kNotFound. Returns true once a listing is cheaper than
   // further ones.
   bool count_missing_name(const pb::Attributes& directory, MonotonicTime now);
-  // Counts a lookup of a directory that a short lease can answer. Returns true once a read lease on its name
-  // pays, since only that lets a kernel cache the name.
-  bool count_directory_lookup(InodeId directory_id);
 
  private:
   struct Directory {
@@ -51,7 +48,6 @@ class DirectoryContents {
   absl::flat_hash_map<InodeId, Directory> directories_;
   std::size_t added_count_ = 0;  // Of directories and entries, since `directories_` was last cleared.
   GenerationCache<InodeId, RecentMisses> misses_{256};
-  GenerationCache<InodeId, std::uint32_t> lookup_counts_{256};
 };
 
 }  // namespace shoal

@@ -6,9 +6,7 @@
 namespace shoal {
 namespace {
 
-std::optional<pb::Outcome> make_outcome(Session& session, const DirectoryContents::Target& target) {
-  if (S_ISDIR(target.file_type) && session.directories.count_directory_lookup(target.inode_id))
-    return std::nullopt;
+pb::Outcome make_outcome(const DirectoryContents::Target& target) {
   pb::Outcome outcome;
   if (target.inode_id == 0) return outcome;
   outcome.mutable_entry()->set_inode_id(target.inode_id);
@@ -34,7 +32,7 @@ const pb::Attributes* find_leased_directory(Session& session, InodeId directory_
 
 std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& location) {
   if (const DirectoryContents::Target* target = session.short_leases.find_target(location))
-    return make_outcome(session, *target);
+    return make_outcome(*target);
   LeaseRef directory_lease;
   const pb::Attributes* directory = find_leased_directory(session, location.directory_id, &directory_lease);
   const DirectoryContents::Entries* entries =
@@ -44,7 +42,7 @@ std::optional<pb::Outcome> find_leased_entry(Session& session, const Location& l
   if (entry == entries->end()) return pb::Outcome();
   // A lookup also returns a file's attributes, and the lease on an entry outlasts changes of the other ones.
   if (!S_ISDIR(entry->second.file_type) || !directory_lease.lease.expired()) return std::nullopt;
-  return make_outcome(session, entry->second);
+  return make_outcome(entry->second);
 }
 
 void count_missing_name(Session& session, InodeId directory_id) {

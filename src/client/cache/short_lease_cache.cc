@@ -88,7 +88,9 @@ const pb::ShortLeaseGrant& ShortLeaseCache::get_grant(const pb::Outcome& outcome
 void ShortLeaseCache::record_lookup(const Location& location, const pb::Outcome& outcome,
                                     RequestStart start) {
   const pb::ShortLeaseGrant& grant = get_grant(outcome);
-  if (grant.covers_outcome() && !outcome.has_entry()) return add_name(location, {}, grant, start);
+  const pb::Entry& entry = outcome.entry();
+  if (grant.covers_outcome() && (!outcome.has_entry() || S_ISDIR(entry.file_type())))
+    return add_name(location, {entry.inode_id(), entry.file_type()}, grant, start);
   if (grant.covers_outcome()) add_file(location, outcome, start);
   if (grant.covers_final_name()) add_name(get_final_location(location), {}, grant, start);
 }

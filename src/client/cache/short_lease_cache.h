@@ -52,7 +52,7 @@ class ShortLeaseCache {
   void enable_leases() { is_enabled_ = true; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
 
-  // For a lookup or get_attributes. Makes `request` ask for a lease.
+  // For a lookup, get_attributes or get_permissions. Makes `request` ask for a lease.
   RequestStart start_read(pb::SetRequest& request) const;
   void record_lookup(const Location& location, const pb::Outcome& outcome, RequestStart start);
   void record_attributes(const pb::Outcome& outcome, RequestStart start);

@@ -165,7 +165,10 @@ ContentVersion FileReader::get_content_version(const pb::Attributes& attributes)
 
 bool FileReader::skips_first_chunk_lookup(Strategy strategy) {
   if (strategy != Strategy::kRandom) return strategy == Strategy::kUncached;
-  return !session_.content.get_store().contains_file(inode_id_) || session_.content.is_changing(inode_id_);
+  // Under a lease the attributes cost no request, and concurrent readers then share one load.
+  const bool may_hit = session_.content.get_store().contains_file(inode_id_) ||
+                       session_.short_leases.find_attributes(inode_id_) != nullptr;
+  return !may_hit || session_.content.is_changing(inode_id_);
 }
 
 void FileReader::store_first_chunk(const pb::Attributes& attributes, std::uint64_t offset,

@@ -42,6 +42,8 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
     } else {
       session.short_leases.record_lookup(location, outcome, start);
       if (get_error_code(outcome) == ErrorCode::kNotFound) count_missing_name(session, location.directory_id);
+      if (outcome.has_entry() && purpose != LookupPurpose::kRemoval)
+        session.walks.count_fetched_entry(location);
     }
     session.set_hint(location, outcome.has_entry() ? &outcome.entry() : nullptr);
     SHOAL_CO_TRY(to_status(outcome));
@@ -141,8 +143,10 @@ Task<Result<Attributes>> Client::fetch_permissions(InodeId inode_id) {
   pb::SetRequest request;
   request.set_get_permissions(inode_id);
   request.set_watches_moves(session_->move_listener != nullptr);
+  const auto start = session_->short_leases.start_read(request);
   const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));
   SHOAL_CO_TRY(to_status(answer.outcome));
+  if (!answer.is_cached) session_->short_leases.record_attributes(answer.outcome, start);
   Attributes attributes = session_->import_attributes(answer.outcome.attributes());
   attributes.lease = answer.lease;
   co_return attributes;

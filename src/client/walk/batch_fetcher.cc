@@ -21,12 +21,26 @@ BatchFetcher::BatchFetcher(Session& session) : session_(session), batch_finished
 void BatchFetcher::start_batch(InodeId directory_id, std::vector<DirectoryEntry> entries,
                                const WalkProfile& profile, MonotonicTime request_time) {
   const auto entry_count = static_cast<std::uint32_t>(profile.estimate_batch_cost(request_time));
+  pb::ReadBatch read;
+  read.set_max_listed_entry_count(profile.lists_directories() ? entry_count : 0);
+  read.set_reads_listed_files(profile.reads_files());
+  add_batch(directory_id, std::move(entries), std::move(read), request_time);
+}
+
+void BatchFetcher::start_directory_batch(InodeId directory_id, std::uint32_t entry_count) {
+  pb::ReadBatch read;
+  read.set_max_listed_entry_count(entry_count);
+  read.set_reads_listed_files(true);
+  add_batch(/*directory_id=*/0, {{.inode_id = directory_id, .file_type = S_IFDIR}}, std::move(read),
+            session_.get_loop().now());
+}
+
+void BatchFetcher::add_batch(InodeId directory_id, std::vector<DirectoryEntry> entries, pb::ReadBatch read,
+                             MonotonicTime request_time) {
   pb::SetRequest request;
   request.set_session_id(session_.id);
   request.set_watches_moves(session_.move_listener != nullptr);
-  pb::ReadBatch& read = *request.mutable_read_batch();
-  read.set_max_listed_entry_count(profile.lists_directories() ? entry_count : 0);
-  read.set_reads_listed_files(profile.reads_files());
+  *request.mutable_read_batch() = std::move(read);
   Batch& batch = batches_.emplace_back();
   batch.request_time = request_time;
   batch.task.spawn(fetch_batch(batch, directory_id, std::move(entries), std::move(request)));
@@ -39,9 +53,10 @@ Task<> BatchFetcher::fetch_batch(Batch& batch, InodeId directory_id, std::vector
   std::vector<pb::EntryName> names;
   std::set<SetId> set_ids;
   for (const DirectoryEntry& entry : entries) {
+    set_ids.insert(router.find_owner(get_slot(entry.inode_id)));
+    if (directory_id == 0) continue;
     names.push_back(session_.make_entry_name({directory_id, entry.name}));
-    set_ids.insert(
-        {router.find_owner(get_entry_slot(names.back())), router.find_owner(get_slot(entry.inode_id))});
+    set_ids.insert(router.find_owner(get_entry_slot(names.back())));
   }
   // A set's whole range is a far shorter list than the slots of the batch.
   SlotSet slots;

@@ -27,6 +27,8 @@ class BatchFetcher {
 
   void start_batch(InodeId directory_id, std::vector<DirectoryEntry> entries, const WalkProfile& profile,
                    MonotonicTime request_time);
+  // For all `entry_count` entries of a narrow directory, and the files among them that are on its set.
+  void start_directory_batch(InodeId directory_id, std::uint32_t entry_count);
   // Returns early if a set is slow, so that it does not delay the lookups on the others for long.
   Task<> wait_for_batch(MonotonicTime request_time);
   // The references are valid until the session's leases are next used.
@@ -45,6 +47,9 @@ class BatchFetcher {
     TaskScope task;
   };
 
+  // If `directory_id` is 0, only the inodes of `entries` are requested.
+  void add_batch(InodeId directory_id, std::vector<DirectoryEntry> entries, pb::ReadBatch read,
+                 MonotonicTime request_time);
   Task<> fetch_batch(Batch& batch, InodeId directory_id, std::vector<DirectoryEntry> entries,
                      pb::SetRequest request);
   void store_details(Batch& batch, SetReply& reply);

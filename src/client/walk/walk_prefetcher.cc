@@ -1,5 +1,6 @@
 #include "client/walk/walk_prefetcher.h"
 
+#include "client/cache/leased_entries.h"
 #include "client/names/directory_stream.h"
 #include "client/session.h"
 
@@ -15,6 +16,8 @@ constexpr std::size_t kMaxTotalEntryCount = 4 * kMaxListedEntryCount;
 // A program may sort millions of names before its first lookup.
 constexpr Duration kIdleTimeout = 10s;
 constexpr std::uint32_t kMinAscendingCount = 128;
+// A batch of this many entries costs a server about as much as one lookup.
+constexpr std::uint32_t kBatchedEntriesPerLookup = 32;
 
 }  // namespace
 
@@ -87,6 +90,31 @@ void WalkPrefetcher::record_lookup(const Location& location, InodeId inode_id) {
   if (std::ranges::max(directory->ascending_counts) < kMinAscendingCount || !reload_task_.empty()) return;
   directory->is_truncated = false;
   reload_task_.spawn(reload_listing(location.directory_id));
+}
+
+void WalkPrefetcher::count_fetched_entry(const Location& location) {
+  const InodeId directory_id = location.directory_id;
+  const pb::Attributes* attributes =
+      session_.short_leases.is_enabled() ? find_leased_directory(session_, directory_id) : nullptr;
+  if (attributes == nullptr || attributes->directory().spread() != pb::SPREAD_NARROW) return;
+  const std::uint32_t entry_count = attributes->directory().entry_count();
+  const Timestamp version = attributes->directory().modified_at();
+  const Directory* directory = find_directory(directory_id);
+  if (entry_count > kMaxReadBatchEntryCount || (directory != nullptr && directory->predictor.has_plan()))
+    return;
+  const MonotonicTime now = session_.get_loop().now();
+  FetchedEntries& fetched = fetched_entries_[directory_id];
+  if (fetched.directory_version != version || now >= fetched.last_time + kMinExpectedTerm) fetched.count = 0;
+  fetched.directory_version = version;
+  fetched.last_time = now;
+  if (++fetched.count < 2 + entry_count / kBatchedEntriesPerLookup || fetched.count >= entry_count ||
+      now < fetched.next_batch_time ||
+      session_.leases.history.is_probably_shared({directory_id, location.name, pb::SetRequest::kLookup}))
+    return;
+  fetched.count = 0;
+  // Some entries get no lease, and their lookups must not repeat the batch at once.
+  fetched.next_batch_time = now + 2 * kMinExpectedTerm;
+  batches.start_directory_batch(directory_id, entry_count);
 }
 
 Task<> WalkPrefetcher::reload_listing(InodeId directory_id) {

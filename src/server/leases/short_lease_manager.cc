@@ -15,7 +15,8 @@ namespace {
 
 // A record that several sessions use is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
-// A directory that has been unchanged for longer can have a read lease, which is renewed.
+// A directory that has been unchanged for longer can have a read lease, which is renewed. A short lease
+// covers the time until that is logged.
 constexpr Duration kMaxDirectoryAge = 1s;
 // A walk takes no lease on a directory that is being filled, since the recall would end its writer's leases.
 constexpr Duration kMinWalkedDirectoryAge = 250ms;
@@ -33,6 +34,15 @@ InodeId find_named_directory(const pb::Step& step, const pb::Outcome& outcome) {
   return step.has_insert_entry() ? outcome.renamed_directory_id() : 0;
 }
 
+// A rename on one set raises the change time of a directory that it does not name. Returns its id, or 0.
+InodeId find_renamed_directory(SetState& state, const pb::SetRequest& request) {
+  if (request.execute().steps().empty() || !is_enforced(SafetyRule::kRecallRenamedDirectory)) return 0;
+  const pb::Step::RemoveEntry& remove = request.execute().steps(0).remove_entry();
+  if (!remove.reports_renamed_directory()) return 0;
+  const Result<std::optional<pb::Entry>> entry = find_entry(state, remove.name());
+  return entry && *entry && S_ISDIR((*entry)->file_type()) ? (*entry)->inode_id() : 0;
+}
+
 // True if the leader's own work may yet change the file.
 bool has_unfinished_writes(const pb::StripeState& stripes) {
   return stripes.has_open_writes() || stripes.append_pending() || stripes.fence_epoch() != 0 ||
@@ -43,6 +53,9 @@ bool has_unfinished_writes(const pb::StripeState& stripes) {
 
 ShortLeaseManager::Change::Change(ShortLeaseManager& manager, const pb::SetRequest& request)
     : manager_(manager), keys_(list_changed_keys(request)), session_id_(request.retry_id().session_id()) {
+  if (const InodeId directory_id = find_renamed_directory(manager_.context_.state, request);
+      directory_id != 0 && std::ranges::count(keys_, directory_id) == 0)
+    keys_.push_back(directory_id);
   for (const ShortLeaseKey key : keys_) {
     PendingChanges& changes = manager_.pending_changes_[key];
     changes.have_overlapped |= ++changes.count > 1;
@@ -110,7 +123,7 @@ void ShortLeaseManager::complete_grant(std::uint64_t session_id, pb::ShortLeaseG
 }
 
 void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, ConnectionId connection_id,
-                                       pb::Outcome& outcome) {
+                                       bool is_shared, pb::Outcome& outcome) {
   const pb::Attributes& attributes = outcome.attributes();
   const ShortLeaseKey key =
       request.has_lookup() ? make_short_lease_key(request.lookup().directory_id(), request.lookup().name())
@@ -118,10 +131,12 @@ void ShortLeaseManager::grant_for_read(const pb::SetRequest& request, Connection
   if (pending_changes_.contains(key) && is_enforced(SafetyRule::kRefuseShortLeaseDuringChange)) return;
   const Holder holder{.session_id = request.session_id(), .connection_id = connection_id};
   if (!request.has_lookup()) {
-    if (!request.has_get_attributes() || !attributes.has_directory() ||
-        context_.estimate_age(attributes.directory().modified_at()) >= kMaxDirectoryAge ||
-        !try_grant_directory(attributes, holder))
+    if (!attributes.has_directory()) return;
+    const bool is_quiet = context_.estimate_age(attributes.directory().modified_at()) >= kMaxDirectoryAge;
+    if (!(is_quiet ? !is_shared : request.has_get_attributes()) || !try_grant_directory(attributes, holder))
       return;
+  } else if (S_ISDIR(outcome.entry().file_type())) {
+    if (is_shared || !try_grant_entry(request.lookup(), request.session_id(), connection_id)) return;
   } else if (outcome.has_entry()) {
     if (!try_grant_file(request.lookup(), attributes, holder)) return;
     outcome.mutable_short_lease()->set_covers_final_name(try_grant_final_name(request.lookup(), holder));

@@ -50,8 +50,10 @@ class ShortLeaseManager {
   ShortLeaseManager(LeaderContext& context, Transport& transport)
       : context_(context), transport_(transport) {}
 
-  // For a lookup or a successful get_attributes. The caller has not suspended since reading.
-  void grant_for_read(const pb::SetRequest& request, ConnectionId connection_id, pb::Outcome& outcome);
+  // For a lookup, or a successful get_attributes or get_permissions. The caller has not suspended since
+  // reading. `is_shared` means that the sender's next read should go to its proxy.
+  void grant_for_read(const pb::SetRequest& request, ConnectionId connection_id, bool is_shared,
+                      pb::Outcome& outcome);
   // For read_batch. The caller has not suspended since reading. The holder may use a lease on a file's inode
   // only together with one on its entry, which another set may have granted.
   bool try_grant_entry(const pb::EntryName& name, std::uint64_t session_id, ConnectionId connection_id);

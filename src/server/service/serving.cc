@@ -51,7 +51,8 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
     }
   }
   if (request.wants_short_lease() && !response.has_lease())
-    leader.short_leases.grant_for_read(request, call.connection_id, *response.mutable_outcome());
+    leader.short_leases.grant_for_read(request, call.connection_id, response.is_shared(),
+                                       *response.mutable_outcome());
   co_return {};
 }
 

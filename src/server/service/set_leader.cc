@@ -110,7 +110,7 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
   pb::Outcome& outcome = *call.reply.response.mutable_outcome();
   change.grant_leases(call.request, call.connection_id, outcome);
   if (outcome.renamed_directory_id() == 0) co_return;
-  // The request does not name this inode, but may have raised its change time.
+  // The request may have raised its change time, and it may have got its name after `change` was created.
   const ShortLeaseKeys renamed_keys{outcome.renamed_directory_id()};
   co_await short_leases.recall_leases(renamed_keys, call.request.retry_id().session_id());
 }

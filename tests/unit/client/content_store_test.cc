@@ -97,6 +97,13 @@ TEST_F(ContentStoreTest, TheKernelCanReclaimAFullSegment) {
   EXPECT_EQ(scan_file(1, 8), 2);
 }
 
+TEST_F(ContentStoreTest, PrefaultedSegmentsKeepTheirContent) {
+  store_.enable_prefaulting();
+  EXPECT_EQ(scan_file(1, 24), 24);
+  for (ChunkIndex index = 0; index < 24; ++index)
+    EXPECT_EQ(store_.read_content({1}, get_chunk_start(index), kChunkSize), Bytes(chunk_));
+}
+
 TEST_F(ContentStoreTest, CapacityZeroStoresNothing) {
   scan_file(1, 4);
   store_.set_capacity(0);
