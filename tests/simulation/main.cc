@@ -77,6 +77,7 @@ std::map<std::string, SafetyRule> get_rules_by_name() {
           {"OrderBatchedEntryAndInode", kOrderBatchedEntryAndInode},
           {"FenceOverdueWrite", kFenceOverdueWrite},
           {"RecallShortLeases", kRecallShortLeases},
+          {"RecallRenamedDirectory", kRecallRenamedDirectory},
           {"WaitOutShortLeases", kWaitOutShortLeases},
           {"DrainShortLeases", kDrainShortLeases},
           {"RefuseShortLeaseDuringChange", kRefuseShortLeaseDuringChange},
