@@ -29,9 +29,28 @@ The alternatives were rejected on paper.
 | Extents appended to huge pages, which are evicted whole | An allocation for each block fragments, and `MADV_FREE` on a part splits a huge page |
 | S3-FIFO, where reuse is the second read of one block | Counting hits would take a scan in small calls for reuse. Without the ghost queue, no new working set could replace a protected one |
 
+## Zeroing, read-ahead memory and random reads
+
+A cold stream became slower with the cache. We expected the copy and the hash to be its cost, but 59% of the mount's samples were the kernel's zeroing of new pages, on the event loop.
+A thread now touches up to four segments ahead. Finished loads were bounded by count, at 48 to 96 chunks, and the whole chunks of random reads stayed among them although the store had a copy.
+Now only a stream's loads stay, within a part of `read_cache`. After many random misses, a miss loads four chunks at once, since one chunk at a time left the network idle.
+
+6 servers, at a load average of over 100 on 32 cores, so the times only show a direction. The versions alternated.
+
+| | Before | After |
+|---|---|---|
+| Cold stream of 1 GiB, MB/s | 406, 673, 1,000 | 639, 811, 865 |
+| Its event loop's CPU time, s | 2.18, 1.19, 0.35 | 0.77, 0.45, 0.47 |
+| Peak RSS with `read_cache=256MiB`, one run, MiB | 329 | 311 |
+| Peak RSS with `read_cache=0`, one run, MiB | 73 | 56 |
+| The program `seek` on 128 MiB, one run: seconds; peak RSS in MiB | 0.83; 249 | 0.48; 187 |
+| The program `mmap`, one run: seconds; peak RSS in MiB | 2.3; 249 | 2.6; 202 |
+
+Zeroing costs between 0.2 and over 1 s for each GiB on this virtual machine, probably depending on whether the host has already mapped the page. Where it is cheap, the thread gains nothing.
+`mmap` gains nothing: its time is in 14,800 READs, of which all but about 200 are hits.
+
 ## Open
 
-- **A cold stream became slower.** We expected the copy and the hash to be its cost. But 59% of the mount's samples are the kernel's zeroing of new pages, on the event loop. A thread that touches segments ahead is untried.
 - **Calls of 8 KiB gain nothing.** Each is a kernel request on one thread, about 16 µs. At a load average of 117, 72% of the mount's samples were in the kernel, mostly in task switches and wakeups, and 13% in its own executable.
   Several threads are untried. MooseFS answers from the page cache, which is [not atomic](bug-torn-cached-read.md).
 
