@@ -196,6 +196,11 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
     const Result<std::uint64_t> fenced_size = close_fenced_write(stripes, request.previous_epoch());
     SHOAL_TRY(fenced_size);
     outcome.set_offset(*fenced_size);
+    // The whole range is mapped again, but a part that was applied before a truncation is not written again.
+    if (request.purpose() == Request::PURPOSE_WRITE && state.command_version >= 3) {
+      add_interval(*stripes.mutable_failed_write_bounds(), {request.begin_index(), request.end_index()},
+                   kMaxFencedIntervalCount);
+    }
   }
   SHOAL_TRY(create_block_map(state, attributes));
   SHOAL_TRY(add_blocks(state, attributes, written.begin(), written.end()));
