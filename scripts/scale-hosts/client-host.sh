@@ -8,7 +8,7 @@
 #   prepare PYTHON_PREFIX BENCH_OPTION...    On one machine: create the projects, reference file and Python environment
 #   start-jobs RESULT JOB_OPTION...          Start resident_job.py on each mount, and wait until all are ready
 #   stop-jobs RESULT                         End them
-#   load RESULT CLIENTS_PER_MOUNT OPTION...  Run the main job with these options of `shoal bench`
+#   load RESULT CLIENTS_PER_MOUNT OPTION...  Run the main job on the groups whose names begin with $GROUP_PREFIX
 #   verify RESULT                            Check every file of all earlier loads
 #   signal SIGNAL                            Send SIGNAL to all processes of the groups named paused*
 #   stop                                     Send SIGKILL to all processes
@@ -32,7 +32,9 @@ run_in_group() {
 # Usage: run_bench GROUP_DIRECTORY RESULT BENCH_ARGUMENT...
 run_bench() {
   local mount_paths=("$1"/mounts/*)
-  run_in_group "$1" "$SHOAL" bench "${@:3}" "${mount_paths[@]/#/--mount=}" --json >"$1/$2.json" 2>"$1/$2.log"
+  # A waiting nsenter would stop itself with its child, and could miss the SIGCONT.
+  run_in_group "$1" --no-fork bash -c '"$@"; exit' bash "$SHOAL" bench "${@:3}" "${mount_paths[@]/#/--mount=}" --json \
+    >"$1/$2.json" 2>"$1/$2.log"
 }
 
 # Usage: merge_results KIND RESULT FILE_PATTERN
@@ -89,7 +91,7 @@ start_mounts() {
 prepare_volume() {
   local groups=("$DIRECTORY"/groups/*)
   local group=${groups[0]}
-  run_bench "$group" prepare "${MAIN_JOB[@]}" --files 1 --count 1 --cleanup "${@:2}"
+  run_bench "$group" prepare "${MAIN_JOB[@]}" --clients 64 --files 1 --count 1 --cleanup "${@:2}"
   run_in_group "$group" "$SHOAL" cp "$1" "$group/mounts/0/environment"
   run_in_group "$group" "$SCRIPT_DIRECTORY/resident_job.py" --prepare "$group/mounts/0"
 }
@@ -123,6 +125,7 @@ stop_jobs() {
 run_load() {
   local group mount_paths client_count
   for group in "$DIRECTORY"/groups/*; do
+    [[ ${group##*/} == ${GROUP_PREFIX:-}* ]] || continue
     mount_paths=("$group"/mounts/*)
     client_count=$(($2 * ${#mount_paths[@]}))
     run_bench "$group" "$1" "${MAIN_JOB[@]}" --clients "$client_count" --files "$client_count" --histograms \
@@ -144,7 +147,7 @@ verify_files() {
 signal_paused_groups() {
   local group pids
   for group in "$DIRECTORY"/groups/paused*; do
-    mapfile -t pids < <(pgrep --ns "$(<"$group/pid")" --nslist mnt)
+    mapfile -t pids < <(pgrep --ns "$(pgrep --parent "$(<"$group/pid")")" --nslist pid)
     kill "-$1" "${pids[@]}"
   done
 }

@@ -25,7 +25,8 @@ def prepare_volume(root):
     """Writes the reference file, and the list of the projects' output directories in order of popularity."""
     (root / "reference.dat").write_bytes(generate_reference())
     projects = sorted(root.glob("projects/files-*"), key=lambda path: int(path.name.split("-")[1]))
-    directories = [os.path.relpath(list(os.walk(project))[-1][0], root) for project in projects]
+    with importlib.import_module("concurrent.futures").ThreadPoolExecutor(32) as executor:  # Jobs do not import it.
+        directories = list(executor.map(lambda path: os.path.relpath(list(os.walk(path))[-1][0], root), projects))
     (root / "directories.json").write_text(json.dumps(directories))
 
 

@@ -47,8 +47,8 @@ class LeaseManager {
   void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall) {
     grantor_.acknowledge_recall(session_id, recall);
   }
-  // True if a move of the directory must be announced through the proxies too.
-  bool may_have_proxied_watchers(InodeId directory_id);
+  // Returns the proxies through which a move of the directory must be announced too.
+  std::vector<SetId> list_watching_proxies(InodeId directory_id);
   // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
   void invalidate_directory_times(InodeId directory_id);
   void queue_access_time(const pb::AccessTimeChange& change) { grantor_.queue_access_time(change); }
@@ -87,6 +87,14 @@ class LeaseManager {
     Timestamp recalled_mark_timestamp = 0;  // All leases under the mark with this marked_at were recalled.
   };
 
+  // The proxies that have read a directory since this leader began the record.
+  struct ProxyUses {
+    MonotonicTime last_use_time;
+    std::set<SetId> set_ids;
+    Timestamp takeover_clock = 0;   // Of the record's beginning.
+    bool has_earlier_uses = false;  // The directory was already shared then.
+  };
+
   Holders& get_holders(const std::string& key);
   bool was_recently_recalled(const std::string& key);
   void grant_to_client(const LeaseTarget& target, const pb::SetRequest& request, ConnectionId connection_id,
@@ -98,8 +106,10 @@ class LeaseManager {
                  Duration term, std::optional<Duration> lifetime, pb::SetResponse& response);
   Duration update_proxy_term();
   Task<> mark_record(std::string key, pb::LeaseMark mark);
-  // Notes that unknown clients have just read the inode.
-  void record_proxy_use(InodeId inode_id, bool is_directory);
+  // Notes that unknown clients have just read the inode. Without `proxy_set_id`, through the same proxies as
+  // before.
+  void record_proxy_use(InodeId inode_id, bool is_directory, SetId proxy_set_id = kNoSet);
+  [[nodiscard]] bool is_directory_shared(InodeId directory_id) const;
   // Returns when the leases that a former leader or owner may have granted under `mark` have expired.
   [[nodiscard]] MonotonicTime get_inherited_expiry(const pb::LeaseMark& mark) const;
   void recall_inherited_leases(const std::string& key, const pb::LeaseMark& mark);
@@ -123,8 +133,8 @@ class LeaseManager {
   LeaseGrantor grantor_;
   SharingDetector sharing_;
   Duration proxy_term_{};
-  std::size_t shared_mark_count_ = 0;                              // An estimate.
-  GenerationCache<InodeId, MonotonicTime> proxy_use_times_{4096};  // Of directories.
+  std::size_t shared_mark_count_ = 0;                     // An estimate.
+  GenerationCache<InodeId, ProxyUses> proxy_uses_{4096};  // Of directories.
   Notifier marking_finished_{context_.loop};
   std::map<std::string, Holders> holders_;
   GenerationCache<std::string, MonotonicTime> recall_times_;

@@ -1,5 +1,6 @@
 // The part of LeaseManager that grants and revokes read leases.
 #include <algorithm>
+#include <array>
 #include <bit>
 
 #include "base/common/safety_rule.h"
@@ -39,6 +40,8 @@ const pb::Attributes& get_attributes(const pb::SetResponse& response) {
   return response.has_inode() ? response.inode().attributes() : response.outcome().attributes();
 }
 
+bool is_inode_key(const LeaseKey& key) { return key.name.empty() || key.name == kDirectoryAttributesName; }
+
 // A leader removes an unlinked inode and ends open writes without a recall, so their leases need a lifetime.
 bool is_settled(const pb::Attributes& attributes) {
   return attributes.link_count() != 0 && !attributes.stripes().has_open_writes() &&
@@ -54,7 +57,8 @@ std::optional<std::string> LeaseManager::grant_read_lease(const pb::SetRequest& 
   const pb::Attributes& attributes = get_attributes(response);
   const bool is_from_proxy = request.lease_request().proxy_set_id() != kNoSet;
   if (is_from_proxy && attributes.inode_id() != 0)
-    record_proxy_use(attributes.inode_id(), attributes.has_directory());
+    record_proxy_use(attributes.inode_id(), attributes.has_directory(),
+                     request.lease_request().proxy_set_id());
   const std::optional<LeaseTarget> target =
       find_lease_target(context_, request, response, has_deferred_times);
   if (!target) return std::nullopt;
@@ -107,6 +111,8 @@ void LeaseManager::grant_to_proxy(const LeaseTarget& target, const pb::SetReques
   // The layout may lack the newest sets, but a successor must be able to call every set up to the mark's.
   if (!holders.revocation.expired() || proxy_set_id > last_set_id + kSlotCount) return;
   holders.last_used = context_.loop.now();
+  if (const LeaseKey key = to_lease_key(target.key); target.is_directory && is_inode_key(key))
+    record_proxy_use(key.inode_id, /*is_directory=*/true, proxy_set_id);
   const Duration term = update_proxy_term();
   const pb::LeaseMark* mark = context_.state.leases.find(target.key);
   if (mark != nullptr && mark->silence_ms() != 0) return;
@@ -234,7 +240,7 @@ Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases
   while (const pb::LeaseMark* mark = context_.state.leases.find(key)) {
     if (is_write_mark(*mark)) break;
     recall_inherited_leases(key, *mark);
-    if (is_shared_mark(*mark) && (lease_key.name.empty() || lease_key.name == kDirectoryAttributesName))
+    if (is_shared_mark(*mark) && is_inode_key(lease_key))
       record_proxy_use(lease_key.inode_id, mark->covers_permissions_only() || !lease_key.name.empty());
     if (!grantor_.has_pending_recall(lease_key)) break;
     recall_times_[key] = context_.loop.now();
@@ -281,21 +287,36 @@ Task<> LeaseManager::log_proxy_silences() {
   }
 }
 
-void LeaseManager::record_proxy_use(InodeId inode_id, bool is_directory) {
-  if (is_directory) {
-    proxy_use_times_[inode_id] = context_.loop.now();
-  } else if (is_enforced(SafetyRule::kCountProxiedOpeners)) {
-    file_uses_.record_unknown_use(inode_id);
+void LeaseManager::record_proxy_use(InodeId inode_id, bool is_directory, SetId proxy_set_id) {
+  if (!is_directory) {
+    if (is_enforced(SafetyRule::kCountProxiedOpeners)) file_uses_.record_unknown_use(inode_id);
+    return;
   }
+  if (proxy_uses_.find(inode_id) == nullptr)
+    proxy_uses_[inode_id] = {.takeover_clock = takeover_clock_,
+                             .has_earlier_uses = is_directory_shared(inode_id)};
+  ProxyUses& uses = proxy_uses_[inode_id];
+  uses.last_use_time = context_.loop.now();
+  if (proxy_set_id != kNoSet) uses.set_ids.insert(proxy_set_id);
 }
 
-bool LeaseManager::may_have_proxied_watchers(InodeId directory_id) {
-  for (const std::string& key : {make_inode_key(directory_id), make_directory_attributes_key(directory_id)}) {
-    if (const pb::LeaseMark* mark = context_.state.leases.find(key); mark != nullptr && is_shared_mark(*mark))
-      return true;
-  }
-  const MonotonicTime* use_time = proxy_use_times_.find(directory_id);
-  return use_time != nullptr && context_.loop.now() - *use_time < MoveAnnouncer::kWatchDuration;
+bool LeaseManager::is_directory_shared(InodeId directory_id) const {
+  const std::array keys{make_inode_key(directory_id), make_directory_attributes_key(directory_id)};
+  return std::ranges::any_of(keys, [this](const std::string& key) {
+    const pb::LeaseMark* mark = context_.state.leases.find(key);
+    return mark != nullptr && is_shared_mark(*mark);
+  });
+}
+
+std::vector<SetId> LeaseManager::list_watching_proxies(InodeId directory_id) {
+  const ProxyUses* uses = proxy_uses_.find(directory_id);
+  const bool was_used_lately =
+      uses != nullptr && context_.loop.now() - uses->last_use_time < MoveAnnouncer::kWatchDuration;
+  if (!was_used_lately && !is_directory_shared(directory_id)) return {};
+  std::vector<SetId> set_ids = context_.layout.list_current_sets();
+  if (uses != nullptr && !uses->has_earlier_uses && uses->takeover_clock == takeover_clock_)
+    std::erase_if(set_ids, [uses](SetId set_id) { return !uses->set_ids.contains(set_id); });
+  return set_ids;
 }
 
 }  // namespace shoal

@@ -14,7 +14,7 @@ namespace shoal {
 class SharingDetector {
  public:
   // A directory is shared once it has had this many distinct readers. Two clients that alternate in a task
-  // directory must stay below it, because the removal of a shared directory calls every set.
+  // directory must stay below it, because a shared directory costs a mark and requests to proxies.
   static constexpr std::uint32_t kDirectoryReaderCount = 4;
   // A file is shared once its reader has changed this often. One that a few later tasks read stays below it.
   static constexpr std::uint32_t kFileReaderCount = 8;

@@ -29,14 +29,12 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   std::size_t pending_count = 0;
   Notifier finished(context.loop);
   TaskScope relays;
-  if (leader.leases.may_have_proxied_watchers(move.directory_id())) {
-    pb::SetRequest request;
-    request.set_session_id(call.request.session_id());
-    *request.mutable_relay_move() = move;
-    for (const SetId set_id : context.layout.list_current_sets()) {
-      if (!context.router.is_unreachable(set_id))
-        relays.spawn(relay_move(context.router, set_id, request, pending_count, finished));
-    }
+  pb::SetRequest request;
+  request.set_session_id(call.request.session_id());
+  *request.mutable_relay_move() = move;
+  for (const SetId set_id : leader.leases.list_watching_proxies(move.directory_id())) {
+    if (!context.router.is_unreachable(set_id))
+      relays.spawn(relay_move(context.router, set_id, request, pending_count, finished));
   }
   co_await leader.move_announcer.announce_move(move, call.request.session_id(), call.request.slot());
   if (pending_count != 0) co_await finished.wait_for(std::max<Duration>(deadline - context.loop.now(), 0s));
