@@ -84,10 +84,14 @@ def report_loads(options):
     results = [read_lines(path)[0] for path in options.paths]
     totals = {key: sum(result["totals"][key] for result in results) for key in TOTAL_KEYS}
     print(f"machine_count={len(results)}", *(f"{key}={value}" for key, value in totals.items()))
-    intervals = [interval for result in results for interval in result["series"]]
-    for start, end in list_windows(options, [interval["time"] for interval in intervals]) if intervals else []:
-        merged = merge_intervals([interval for interval in intervals if start < interval["time"] <= end])
-        print(start, end, format_interval(merged, end - start))
+    times = [interval["time"] for result in results for interval in result["series"]]
+    for start, end in list_windows(options, times) if times else []:
+        machines = [merge_intervals([interval for interval in result["series"] if start < interval["time"] <= end])
+                    for result in results]
+        p99_ms = statistics.median(get_quantile(machine["publish_latency_histogram"], 0.99) for machine in machines)
+        stall_ms = statistics.median(machine["longest_stall_ms"] for machine in machines)
+        print(start, end, format_interval(merge_intervals(machines), end - start),
+              f"median_machine: publish_p99_ms={p99_ms:.0f} stall_ms={stall_ms:.0f}")
     return totals["error_count"] + totals["wrong_answer_count"] > 0
 
 
