@@ -42,4 +42,14 @@ Overshoot, through mounts on a loaded host:
 | Simulator: three writers, without the other sets' usage | 500 files | 1,937 |
 | Simulator: three writers and no home, without the expiry of its reply | 800 files | 2,116 |
 
-The main job at 600 publishes a second on two sets sent 22 to 24 reports among 36,000 requests, and no further commit.
+The main job (`shoal bench mixed`, two sets, two mounts), alternately outside every project and under a quota. The host's load average was 80 to 150 on 32 cores,
+so the spread between runs exceeds any difference, and only the counts and the profile are reliable. The build before projects was not compared.
+
+| Figure | No project | Quota |
+|---|--:|--:|
+| Publishes a second, closed loop | 624, 782, 698 | 786, 680, 602 |
+| Server CPU at 600 publishes a second, in s | 7.5, 6.4, 7.9 | 7.7, 7.3, 7.5 |
+| Requests in those runs | 35,100 to 37,100 | 36,100 to 37,300, of which 22 to 24 are reports |
+| Servers' profile samples in functions of projects, which omits the index's later work on rows | 0.5% | 1.8% |
+
+With 645,749 files in one project, `shoal project usage --by user` took 60 ms, and `shoal project list` 74 ms after a restart of all servers.
