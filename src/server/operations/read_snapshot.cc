@@ -10,14 +10,6 @@
 namespace shoal {
 namespace {
 
-pb::EntryName get_entry_name(const pb::ReadSnapshot::Lookup& lookup) {
-  pb::EntryName name;
-  name.set_directory_id(lookup.directory_id());
-  name.set_name(lookup.name());
-  name.set_wide(lookup.is_wide());
-  return name;
-}
-
 // Absent if the request may concern any slots.
 std::optional<Slot> find_target_slot(const pb::ReadSnapshot& read) {
   if (read.has_lookup()) return get_entry_slot(get_entry_name(read.lookup()));
@@ -36,17 +28,6 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   const std::optional<Slot> slot = find_target_slot(read);
   return require(slot ? slots.contains(*slot) : !slots.empty(),
                  "the request's slots lack that of its target");
-}
-
-void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet& reads) {
-  const pb::ReadSnapshot& read = request.read_snapshot();
-  if (read.has_lookup()) reads.keys.push_back(make_entry_key(get_entry_name(read.lookup())));
-  if (read.has_inode_id()) reads.add_inode(read.inode_id());
-  if (read.has_chunk()) {
-    reads.keys.push_back(read.chunk().chunk_index() == 0
-                             ? make_inode_key(read.chunk().inode_id())
-                             : make_chunk_key(read.chunk().inode_id(), read.chunk().chunk_index()));
-  }
 }
 
 Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& /*state*/) {
@@ -121,6 +102,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SetState& state = leader.context.state;
   pb::SetResponse& response = call.reply.response;
   SnapshotView view(state, {read.project_id(), read.epoch()});
+  if (state.store.needs_prefetch()) co_await view.prefetch_records(read, get_request_slots(call.request));
   SHOAL_CO_TRY(co_await wait_for_exact_view(leader, call, view));
   if (read.has_lookup()) co_return look_up_name(state, view, read.lookup(), response);
   if (read.has_inode_id()) co_return read_inode(view, read.inode_id(), response);
@@ -149,7 +131,6 @@ constinit const Operation kReadSnapshotOperation{
     .roles = kReaderRoles,
     .slot_scope = SlotScope::kSlotOrSlotList,
     .validate = validate_fields,
-    .add_reads = add_reads,
     .estimate_reply_size = estimate_size,
     .serve = serve_request,
 };

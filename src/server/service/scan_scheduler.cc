@@ -36,7 +36,8 @@ bool is_scan(SetState& state, const pb::SetRequest& request) {
     const int listed_count = batch.listed_directory_ids().empty() ? 0 : batch.max_listed_entry_count();
     return std::max(batch.names_size(), batch.inode_ids_size()) + listed_count > kMaxSmallRequestInodeCount;
   }
-  return request.has_scan_records() ||
+  return request.has_scan_records() || request.has_check_history() ||
+         request.read_snapshot().listing().is_wide() ||
          request.get_many_attributes().inode_ids_size() > kMaxSmallRequestInodeCount;
 }
 

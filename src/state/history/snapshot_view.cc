@@ -3,6 +3,8 @@
 #include "base/common/safety_rule.h"
 #include "protocol/protocol_limits.h"
 #include "state/history/versions.h"
+#include "state/namespace/extents.h"
+#include "state/namespace/file_data.h"
 #include "state/namespace/listing.h"
 #include "state/namespace/records.h"
 
@@ -12,7 +14,21 @@ namespace {
 // Of each of the two tables, for one page.
 constexpr std::size_t kMaxScannedKeyCount = 2048;
 
+// Returns the table of the versions, and then the live one.
+std::array<Table, 2> list_entry_tables(const pb::ReadSnapshot::Listing& listing) {
+  const Table live_table = listing.is_wide() ? Table::kWideEntry : Table::kNarrowEntry;
+  return {*find_version_table(live_table), live_table};
+}
+
 }  // namespace
+
+pb::EntryName get_entry_name(const pb::ReadSnapshot::Lookup& lookup) {
+  pb::EntryName name;
+  name.set_directory_id(lookup.directory_id());
+  name.set_name(lookup.name());
+  name.set_wide(lookup.is_wide());
+  return name;
+}
 
 Status SnapshotView::check_retention() const {
   const pb::Retention* retention = state_.retentions.find_retention(id_.project_id);
@@ -54,6 +70,42 @@ Result<std::optional<Record>> SnapshotView::find_record(const std::string& key) 
   return record;
 }
 
+Task<> SnapshotView::prefetch_record(std::string key) {
+  co_await state_.store.prefetch_range(make_version_key(key, id_.epoch + 1),
+                                       get_prefix_end(make_version_prefix(key)), 1);
+  co_await state_.store.prefetch_keys(std::vector(1, std::move(key)));
+}
+
+// A failed read here fails again in the request.
+Task<> SnapshotView::prefetch_records(const pb::ReadSnapshot& read, const SlotSet& slots) {
+  if (read.has_inode_id()) co_await prefetch_record(make_inode_key(read.inode_id()));
+  if (read.has_lookup()) {
+    const pb::EntryName name = get_entry_name(read.lookup());
+    co_await prefetch_record(make_entry_key(name));
+    if (const auto entry = find_entry(name); entry && entry->has_value())
+      co_await prefetch_record(make_inode_key((*entry)->inode_id()));
+  }
+  if (read.has_chunk()) {
+    const ChunkId chunk_id{read.chunk().inode_id(), read.chunk().chunk_index()};
+    co_await prefetch_record(make_extent_list_key(chunk_id));
+    std::vector<std::string> blob_keys;
+    if (const auto chunk = find_chunk(chunk_id); chunk && chunk->has_value()) {
+      for (const pb::Extent& extent : (*chunk)->extents())
+        blob_keys.push_back(make_blob_key(get_chunk_slot(chunk_id), extent.blob_id()));
+    }
+    co_await state_.store.prefetch_keys(std::move(blob_keys));
+  }
+  if (!read.has_listing()) co_return;
+  const pb::ReadSnapshot::Listing& listing = read.listing();
+  const std::uint64_t first_hash =
+      listing.is_wide() ? get_first_hash(slots.get_intervals().front().begin) : 0;
+  for (const Table table : list_entry_tables(listing)) {
+    co_await state_.store.prefetch_range(
+        make_key(table, listing.directory_id(), std::max(listing.start_hash(), first_hash)),
+        get_prefix_end(make_key(table, listing.directory_id())), kMaxScannedKeyCount + 1);
+  }
+}
+
 Result<std::optional<pb::Entry>> SnapshotView::find_entry(const pb::EntryName& name) {
   return find_record<pb::Entry>(make_entry_key(name));
 }
@@ -71,12 +123,12 @@ Result<std::optional<pb::Chunk>> SnapshotView::find_chunk(ChunkId chunk_id) {
 
 Status SnapshotView::list_entries(const pb::ReadSnapshot::Listing& listing, const SlotSet& slots,
                                   pb::ListingPage& page) {
-  const Table live_table = listing.is_wide() ? Table::kWideEntry : Table::kNarrowEntry;
+  const Table live_table = list_entry_tables(listing).back();
   const EntryKeyParts start{listing.directory_id(), listing.start_hash(), listing.start_name()};
   absl::btree_map<std::string, pb::Entry> entries;
   std::string end_key = get_prefix_end(make_key(live_table));
   // Either table can end the page, but not between two versions of one name.
-  for (const Table table : {*find_version_table(live_table), live_table}) {
+  for (const Table table : list_entry_tables(listing)) {
     std::size_t key_count = 0;
     std::string previous_key;
     const auto visit_record = [&](std::string_view key, std::string_view value) {

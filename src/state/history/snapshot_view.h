@@ -8,6 +8,8 @@
 
 namespace shoal {
 
+pb::EntryName get_entry_name(const pb::ReadSnapshot::Lookup& lookup);
+
 class SnapshotView {
  public:
   SnapshotView(SetState& state, SnapshotId id) : state_(state), id_(id) {}
@@ -17,6 +19,9 @@ class SnapshotView {
   // Returns a transaction that may yet commit a change of `slots` in the snapshot, or null.
   [[nodiscard]] const pb::Transaction* find_earlier_intent(const SlotSet& slots) const;
 
+  // Loads what the request reads into the store's caches, so that it does not block the event loop.
+  Task<> prefetch_records(const pb::ReadSnapshot& read, const SlotSet& slots);
+
   // These ignore the records of other projects.
   Result<std::optional<pb::Entry>> find_entry(const pb::EntryName& name);
   Result<std::optional<pb::Inode>> find_inode(InodeId inode_id);
@@ -25,6 +30,7 @@ class SnapshotView {
   Status list_entries(const pb::ReadSnapshot::Listing& listing, const SlotSet& slots, pb::ListingPage& page);
 
  private:
+  Task<> prefetch_record(std::string key);
   template <typename Record>
   Result<std::optional<Record>> find_record(const std::string& key);
 

@@ -20,6 +20,13 @@ void start_import_tracking(pb::SetIdentity& identity) {
   if (!identity.has_last_imported_at()) identity.set_last_imported_at(identity.last_acquired_at());
 }
 
+// A transaction may have committed before a loss, and its decision may have been removed after its lost
+// resolution.
+void record_lost_resolutions(SetState& state) {
+  for (const auto& [key, intent] : state.transactions.get_intents())
+    state.retentions.record_loss(intent.prepared_at());
+}
+
 }  // namespace
 
 SetState::SetState(SetId set_id, Store& backing_store)
@@ -141,6 +148,7 @@ void SetState::start_command(const pb::SetCommand& command) {
     put_record(store, make_key(Table::kIdentity), identity_);
   }
   advance_clock(counters_, command);
+  if (command.revival_version() > counters_.revival_version()) record_lost_resolutions(*this);
   SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
               get_clock(), previous_clock);
 }
@@ -201,6 +209,7 @@ void SetState::skip_ids(std::uint64_t id_count) {
   put_record(store, make_key(Table::kCounters), counters_);
   if (!identity_.has_lost_after()) identity_.set_lost_after(kNoKnownLoss);
   if (!identity_.has_uncertain_after()) identity_.set_uncertain_after(get_clock());
+  record_lost_resolutions(*this);
   put_record(store, make_key(Table::kIdentity), identity_);
   store.put(make_uncertain_election_key(), encode_integer(1));
 }
