@@ -32,7 +32,8 @@ class ReadSetCheck {
     for (const std::string& key : log.keys) {
       const auto covers_key = [&](const KeyRange& range) { return range.begin <= key && key < range.end; };
       SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key) ||
-                      is_written_during_move(key) || get_table(key) == Table::kProjectUsage,
+                      is_written_during_move(key) || get_table(key) == Table::kProjectUsage ||
+                      is_read_for_history(key),
                   "a read is outside the read set: key={} {}", escape_name(key), message_.ShortDebugString());
     }
     for (const KeyRange& scanned : log.ranges) {
@@ -56,6 +57,13 @@ class ReadSetCheck {
     const InodeId inode_id = parse_inode_id(key);
     return inode_id - get_first_hash(get_slot(inode_id)) > last_id_ &&
            (store_.has_failed() || store_.get_records().contains(key));
+  }
+
+  // A new version changes the size of its history, and a kept blob adds its own size.
+  [[nodiscard]] bool is_read_for_history(const std::string& key) const {
+    const bool has_history = store_.get_records().lower_bound(make_key(Table::kHistorySize)) !=
+                             store_.get_records().lower_bound(get_prefix_end(make_key(Table::kHistorySize)));
+    return get_table(key) == Table::kHistorySize || (has_history && is_blob_key(key));
   }
 
   // The MoveChecksum looks up each written key of a slot. A read set cannot name the new ones.
