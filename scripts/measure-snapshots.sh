@@ -39,14 +39,14 @@ measure_job() {
 # Both cases wait, so that the files are equally old. `shoal rm` is limited by the servers, and rm by round trips.
 measure_removal() {
   start_cluster
-  local tree=$directory/mount0/tree
+  local tree=$directory/mount0/tree start_ns middle_ns
   for ((index = 0; index < FILE_COUNT / 100; index++)); do mkdir -p "$tree/$index" && echo "$tree/$index"; done |
     xargs -P 32 -I{} sh -c 'head -c 409600 /dev/urandom | split -b 4096 - {}/file'
   for ((index = 0; index < 5; index++)); do "$SHOAL" cp -q "$tree" "$directory/mount0/parallel$index" >/dev/null; done
   if [[ $1 == snapshot ]]; then "$SHOAL" snapshot create /project before >/dev/null; else sleep 5; fi
-  local start_ns=$(date +%s%N)
+  start_ns=$(date +%s%N)
   rm -rf "$tree"
-  local middle_ns=$(date +%s%N)
+  middle_ns=$(date +%s%N)
   "$SHOAL" rm -q -r "$directory"/mount0/parallel* >/dev/null
   echo "rm: $((FILE_COUNT * 10 ** 9 / (middle_ns - start_ns))) files/s," \
     "shoal rm: $((5 * FILE_COUNT * 10 ** 9 / ($(date +%s%N) - middle_ns))) files/s"

@@ -10,6 +10,7 @@
 #include "promises/faults.h"
 #include "promises/report.h"
 #include "promises/request_count.h"
+#include "promises/snapshot_check.h"
 
 namespace shoal::promises {
 namespace {
@@ -120,7 +121,10 @@ Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
     SHOAL_TRY(wait_until(kCommandTimeout, "the recorder",
                          [&] { return fs::exists(path.string() + ".ready") || !recorder.is_running(); }));
   }
-  const Status fault_status = inject_faults(options.fault_names, cluster, record);
+  std::optional<SnapshotCheck> snapshots;
+  if (options.takes_snapshots) snapshots.emplace(cluster, directory);
+  Status fault_status = inject_faults(options.fault_names, cluster, record);
+  if (fault_status && snapshots) fault_status = snapshots->finish_check();
   print_progress(fault_status ? "Verifying every file" : fault_status.error().to_string());
   for (const ChildProcess& recorder : recorders) recorder.send_signal(SIGTERM);
   for (ChildProcess& recorder : recorders) SHOAL_TRY(recorder.wait_for_success(kCommandTimeout));

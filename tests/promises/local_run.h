@@ -17,6 +17,7 @@ struct LocalRunOptions {
   std::size_t mount_count = 2;
   std::string capacity = "768MiB";  // Of each server.
   bool keeps_files = false;         // Those of a failed run are always kept.
+  bool takes_snapshots = false;
   LoadOptions load;
 };
 

@@ -35,6 +35,8 @@ CLI::App* add_run_command(CLI::App& app, LocalRunOptions& options) {
   command->add_option("--mounts", options.mount_count, "Number of mounts");
   command->add_option("--capacity", options.capacity, "Disk space of each server; full-disk fills it");
   command->add_flag("--keep", options.keeps_files, "Keep the files of a successful run too");
+  command->add_flag("--snapshots", options.takes_snapshots,
+                    "Also take, read and remove snapshots all the time");
   add_load_options(*command, options.load);
   return command;
 }

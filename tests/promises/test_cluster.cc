@@ -71,6 +71,12 @@ Result<std::string> TestCluster::run_cluster_command(const std::string& command,
   return run_command(add_clock_offset(std::move(options)));
 }
 
+Result<std::string> TestCluster::run_client_command(std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), executable_);
+  arguments.insert(arguments.end(), {"--config", get_client_config()});
+  return run_command(std::move(arguments));
+}
+
 Result<std::string> TestCluster::run_admin_command(std::vector<std::string> arguments) {
   arguments.insert(arguments.begin(), executable_);
   arguments.insert(arguments.end(), {"--config", get_cluster_path() / "admin.toml"});

@@ -33,6 +33,7 @@ class TestCluster {
   // These return the standard output. Thread-safe.
   Result<std::string> run_cluster_command(const std::string& command, std::vector<std::string> options = {});
   Result<std::string> run_admin_command(std::vector<std::string> arguments);
+  Result<std::string> run_client_command(std::vector<std::string> arguments);
   // Also records the configuration version.
   Result<nlohmann::json> get_status();
   Result<nlohmann::json> wait_until_healthy();

@@ -34,4 +34,5 @@ def compare_trees(description, actual, expected):
     paths = sorted(path for path in actual.keys() | expected.keys() if actual.get(path) != expected.get(path))
     if not paths:
         return []
-    return [f"{description}: {len(paths)} paths differ; {paths[0]} is {actual.get(paths[0])}, not {expected.get(paths[0])}"]
+    path = paths[0]
+    return [f"{description}: {len(paths)} paths differ; {path} is {actual.get(path)}, not {expected.get(path)}"]

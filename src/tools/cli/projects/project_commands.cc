@@ -118,6 +118,8 @@ Task<Status> create_project(ProjectSession& session, ProjectOptions options) {
 Task<Status> change_project(ProjectSession& session, ProjectOptions options) {
   if (options.path == "/") co_return co_await change_root_project(session, std::move(options));
   SHOAL_CO_ASSIGN(const Attributes root, co_await session.client.lookup_project(options.path));
+  // A full volume admits this change in any case.
+  SHOAL_CO_TRY(co_await apply_policy(session, root.inode_id, options));
   options.changes.set_project_id(root.inode_id);
   options.changes.set_path(options.path);
   SHOAL_CO_TRY(co_await session.client.set_project(options.changes));
@@ -128,7 +130,7 @@ Task<Status> change_project(ProjectSession& session, ProjectOptions options) {
   co_await survey_projects(session.router, query);
   SHOAL_CO_ASSIGN(const pb::ProjectStatus status, co_await session.client.get_project(root.inode_id));
   print_project(session, "Changed", status.project());
-  co_return co_await apply_policy(session, root.inode_id, options);
+  co_return {};
 }
 
 Task<Status> remove_project(ProjectSession& session, std::string path_text) {
