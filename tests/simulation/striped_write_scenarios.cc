@@ -5,6 +5,8 @@
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
 #include "state/namespace/stripe_state.h"
+#include "tools/fsck/block_check.h"
+#include "tools/fsck/volume_reader.h"
 
 namespace shoal::simulation {
 namespace {
@@ -120,6 +122,31 @@ void run_write_fenced_by_appends(Simulation& simulation) {
     file.test_bed.wait_for_return(*operation);
     expect_true(operation->code == ErrorCode::kOk, "expected success: {}", operation->describe());
   }
+}
+
+// A truncation removes one of a write's two chunks, and only the other is written again. A recovery must not
+// take the first for lost data.
+void run_partly_repeated_write(Simulation& simulation) {
+  StripedFile file(simulation);
+  PacketGate gate(simulation,
+                  [](const SetPacket& packet) { return packet.is_request(Request::kWriteInode); });
+  const Operation& write = file.test_bed.start_operation(
+      file.writer,
+      {.type = kWrite, .inode_id = file.inode_id, .offset = 2 * kChunkSize - 4, .content = "aaaabbbb"});
+  gate.expect_packet();
+  file.test_bed.expect_success({.type = kTruncate, .inode_id = file.inode_id});
+  gate.release();
+  expect_true(file.test_bed.wait_for_return(write).code == ErrorCode::kOk, "expected success: {}",
+              write.describe());
+  simulation.run_for(5s);
+  VolumeLayout layout = file.test_bed.get_client().get_router().get_layout();
+  Router router(file.test_bed.get_cluster().get_admin().get_transport(), layout, {});
+  const std::optional<pb::Attributes> attributes = expect_value(
+      simulation.run_task(fsck::fetch_stored_attributes(router, file.inode_id)), "reading the inode");
+  const Result<bool> is_suspect = simulation.run_task(
+      fsck::has_block_without_data(router, attributes.value(), /*checks_all_chunks=*/true));
+  expect_true(!expect_value(is_suspect, "checking the blocks"), "an intact file counts as damaged");
+  file.test_bed.verify_convergence();
 }
 
 // The chunk write of a fenced, dead writer arrives after another client has read the chunk.
@@ -255,6 +282,7 @@ const DirectedScenarios kScenarios{{"overwritten-open-write", run_overwritten_op
                                    {"fenced-write-across-failover", run_fenced_write_across_failover},
                                    {"write-fenced-by-appends", run_write_fenced_by_appends},
                                    {"late-fenced-write", run_late_fenced_write},
+                                   {"partly-repeated-write", run_partly_repeated_write},
                                    {"chunk-write-after-timeout", run_chunk_write_after_timeout},
                                    {"extension-after-timeout", run_extension_after_timeout},
                                    {"chunk-after-removal", run_chunk_after_removal},
