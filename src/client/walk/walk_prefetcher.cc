@@ -107,7 +107,8 @@ void WalkPrefetcher::count_fetched_entry(const Location& location) {
   if (fetched.directory_version != version || now >= fetched.last_time + kMinExpectedTerm) fetched.count = 0;
   fetched.directory_version = version;
   fetched.last_time = now;
-  if (++fetched.count < 2 + entry_count / kBatchedEntriesPerLookup || fetched.count >= entry_count ||
+  ++fetched.count;
+  if (fetched.count < 2 + entry_count / kBatchedEntriesPerLookup || fetched.count >= entry_count ||
       now < fetched.next_batch_time ||
       session_.leases.history.is_probably_shared({directory_id, location.name, pb::SetRequest::kLookup}))
     return;
