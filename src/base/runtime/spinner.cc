@@ -45,7 +45,7 @@ bool poll_until_timeout(SpinPolicy& policy, MonotonicTime start_time, Duration t
 
 Duration SpinPolicy::get_spin_duration(MonotonicTime time, bool is_completion_expected) const {
   if (mean_work_ > options_.max_mean_work || time < resume_time_) return 0s;
-  if (is_completion_expected) return options_.max_duration;
+  if (is_completion_expected) return std::max(options_.max_duration, options_.max_write_duration);
   if (mean_wait_ > kMaxMeanWaitFactor * options_.max_duration) return 0s;
   return long_spin_hit_rate_ >= kMinLongSpinHitRate ? options_.max_duration : get_short_spin_duration();
 }

@@ -14,13 +14,15 @@ struct SpinOptions {
   // Spinning saves a wakeup for each event of a serial load. It is off because it costs up to a core for each
   // process. Set 800us where cores are free and one caller's latency matters (journal/mount-cpu.md).
   Duration max_duration = 0s;
+  // For a disk write, if it is longer than max_duration. See SyncedWriter.
+  Duration max_write_duration = 0s;
   // A wakeup takes about 50 us. A thread whose mean work between two waits exceeds this does not spin.
   Duration max_mean_work = 50us;
 };
 
 // For a server or a mount, whose one thread is on the path of every serialized operation.
 inline SpinOptions make_daemon_spin_options(Duration max_duration) {
-  return {.max_duration = max_duration, .max_mean_work = 200us};
+  return {.max_duration = max_duration, .max_write_duration = 800us, .max_mean_work = 200us};
 }
 
 // Decides how long to spin. Reads no clock.
@@ -28,7 +30,7 @@ class SpinPolicy {
  public:
   explicit SpinPolicy(SpinOptions options = {}) : options_(options) {}
 
-  // `is_completion_expected`: a disk write is in flight, which justifies max_duration at any event rate.
+  // `is_completion_expected`: a disk write is in flight, which justifies a spin at any event rate.
   [[nodiscard]] Duration get_spin_duration(MonotonicTime time, bool is_completion_expected) const;
   void record_wait(MonotonicTime start_time, MonotonicTime end_time);
   [[nodiscard]] Duration get_total_wait() const { return total_wait_; }

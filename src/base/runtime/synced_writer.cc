@@ -9,6 +9,12 @@
 #include "base/runtime/local_file.h"
 
 namespace shoal {
+namespace {
+
+// After a slower write, the saved wakeups would be a small part of the next one.
+constexpr Duration kMaxSpinningWriteDuration = 800us;
+
+}  // namespace
 
 Result<std::unique_ptr<SyncedWriter>> SyncedWriter::create(AsioEventLoop& loop) {
   std::unique_ptr<SyncedWriter> writer(new SyncedWriter(loop));
@@ -22,14 +28,18 @@ Result<std::unique_ptr<SyncedWriter>> SyncedWriter::create(AsioEventLoop& loop) 
 }
 
 SyncedWriter::~SyncedWriter() {
-  if (on_complete_) loop_.add_expected_completions(-1);
+  if (allows_spinning_) loop_.add_expected_completions(-1);
   if (context_ != 0) ::syscall(SYS_io_destroy, context_);
 }
 
 void SyncedWriter::start_write(SyncedWrite write, StatusCallback on_complete) {
   remainder_ = std::move(write);
   on_complete_ = std::move(on_complete);
-  loop_.add_expected_completions(1);
+  const Duration previous_duration = finish_time_ - std::exchange(start_time_, loop_.now());
+  // A log that is busy for more than half of the time is serving a concurrent load.
+  allows_spinning_ =
+      previous_duration <= kMaxSpinningWriteDuration && start_time_ - finish_time_ >= previous_duration;
+  if (allows_spinning_) loop_.add_expected_completions(1);
   submit_remainder();
 }
 
@@ -69,7 +79,8 @@ void SyncedWriter::reap_completion() {
 
 void SyncedWriter::finish_write(Status status) {
   remainder_ = {};
-  loop_.add_expected_completions(-1);
+  finish_time_ = loop_.now();
+  if (std::exchange(allows_spinning_, false)) loop_.add_expected_completions(-1);
   std::exchange(on_complete_, nullptr)(std::move(status));
 }
 

@@ -2,6 +2,9 @@
 // the write and the cache flush, so no thread of this process is woken in between (journal/commit.md). Each
 // object takes 1 of the machine's fs.aio-max-nr, which is 65,536 by default.
 //
+// The loop may spin for a write of a serial load, which saves two wakeups of a commit
+// (journal/publish-cost.md).
+//
 // Lifetime: the destructor waits for the write in flight and drops its callback.
 #pragma once
 
@@ -39,6 +42,9 @@ class SyncedWriter {
   SyncedWrite remainder_;  // The part of the write in flight that is not yet durable.
   StatusCallback on_complete_;
   Timer refusal_timer_;
+  MonotonicTime start_time_;  // Of the latest write, as is finish_time_.
+  MonotonicTime finish_time_;
+  bool allows_spinning_ = false;  // For the write in flight.
 };
 
 }  // namespace shoal

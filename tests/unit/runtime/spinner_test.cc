@@ -50,6 +50,13 @@ TEST_F(SpinPolicyTest, SpinningIsOffByDefault) {
   EXPECT_EQ(policy_.get_spin_duration(time_, true), 0s);
 }
 
+TEST_F(SpinPolicyTest, DaemonSpinsOnlyForAWriteByDefault) {
+  policy_ = SpinPolicy(make_daemon_spin_options(0s));
+  record_events(20us, 300us);
+  EXPECT_EQ(policy_.get_spin_duration(time_, false), 0s);
+  EXPECT_EQ(policy_.get_spin_duration(time_, true), kMaxDuration);
+}
+
 TEST_F(SpinPolicyTest, RecurringContentionDoublesThePause) {
   record_events(20us, 300us);
   for (const Duration expected_pause : {1ms, 2ms, 4ms}) {
