@@ -15,6 +15,7 @@ writes, and at no cost to a volume that takes none. [The manual](../docs/snapsho
 | When a version is made | At every boundary, to be collected later; or only if the set's logged retention needs it | The second. A version can then expire only when that retention shrinks, so the collector scans exactly the affected end epochs, and the design's daily rescan is not needed |
 | How reads work | The live client and mount over a read-only store; or one new request, a small reader and a FUSE server of its own | The second. Almost all of the live mount exists for leases, watches and the kernel's caches, and none of that applies to data that never changes |
 | A file that was unlinked before a snapshot, and freed after it | Keep its blobs; or date its removal back to the unlink | The second. Files are freed 34 s after their unlink, so `rm -rf` followed by a snapshot would have kept everything, invisibly |
+| A link or unlink that is resolved after a later write to its file | Leave the link count wrong, as designed; or correct the versions | The second: a restore takes a count of 1 for a file without hard links |
 | A revival | "Snapshots can lose what the set lost", as designed; or narrow the set's retention | The second: a shorter listing would be silently wrong. No retention counts as one that starts now, so a handoff cannot make a revived empty set serve old epochs |
 
 ## Wrong guesses
@@ -29,10 +30,19 @@ writes, and at no cost to a volume that takes none. [The manual](../docs/snapsho
 
 ## Evidence
 
-Each of the eight safety rules has a scenario that fails without it. With all rules, 200 seeds of each of the ten scenarios pass.
+Each of the eight safety rules has a scenario that fails without it. With all rules, 200 seeds of each of ten scenarios passed.
+
+`scripts/measure-snapshots.sh` with `JOB_SECONDS=15 FILE_COUNT=3000`, on six servers and four mounts, in two alternating rounds. The machine's load was above 100 on 32 cores,
+so the differences are within the noise, and the figures only exclude a large cost. They need an idle machine.
+
+| Case | Without history | With history |
+|---|---|---|
+| Main job, operations/s; with a quota and an undo window | 1,044 and 1,114 | 1,163 and 1,342 |
+| `rm -rf`, files/s; under a snapshot | 456 and 319 | 548 and 413 |
+| `shoal rm -r`, files/s; under a snapshot | 4,227 and 4,396 | 4,704 and 3,894 |
 
 ## Not done
 
-- An inode that changes between a transaction's commit and its late resolution lacks that step in the snapshots between the two. Names and content are exact; a link count or a time is not.
+- An inode that changes between a transaction's commit and its late resolution lacks that step in the snapshots between the two. Names, content and link counts are exact, but its times are not.
 - Snapshot reads go to leaders, one request for each inode. They use neither batches nor other members.
 - The size of a history is no metric.

@@ -440,6 +440,7 @@ void run_volume_full_of_history(Simulation& simulation) {
 }
 
 const DirectedScenarios kScenarios{{"snapshots-of-names", run_skewed_clocks<Mix::kNames>},
+                                   {"snapshots-of-all-changes", run_skewed_clocks<Mix::kAll>},
                                    {"snapshots-of-content", run_skewed_clocks<Mix::kContent>},
                                    {"snapshots-of-one-inode", run_skewed_clocks<Mix::kOneInode>},
                                    {"snapshots-under-faults", run_snapshots_under_faults},

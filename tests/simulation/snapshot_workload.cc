@@ -9,9 +9,9 @@ constexpr std::uint64_t kCellSize = 64;
 constexpr std::uint64_t kChunkCount = 3;
 constexpr int kMaxDepth = 2;
 
-std::string describe_inode(std::uint32_t mode, std::uint64_t size,
+std::string describe_inode(std::uint32_t mode, std::uint32_t link_count, std::uint64_t size,
                            const std::map<std::uint64_t, char>& cells) {
-  std::string text = fmt::format("{:o} size={}", mode, size);
+  std::string text = fmt::format("{:o} links={} size={}", mode, link_count, size);
   for (const auto& [offset, value] : cells) text += fmt::format(" {}:{}", offset, value);
   return text;
 }
@@ -29,7 +29,7 @@ Task<Result<std::string>> describe_snapshot_file(const SnapshotReader& reader, c
       }
     }
   }
-  co_return describe_inode(file.attributes.mode, file.attributes.size, cells);
+  co_return describe_inode(file.attributes.mode, file.attributes.link_count, file.attributes.size, cells);
 }
 
 Task<Result<std::string>> describe_snapshot_inode(const SnapshotReader& reader, SnapshotInode inode) {
@@ -70,7 +70,7 @@ std::shared_ptr<TreeWriter::Node> TreeWriter::Name::find_node() const {
 }
 
 std::string TreeWriter::describe_node(const Node& node) {
-  if (!S_ISDIR(node.mode)) return describe_inode(node.mode, node.size, node.cells);
+  if (!S_ISDIR(node.mode)) return describe_inode(node.mode, node.link_count, node.size, node.cells);
   std::string text;
   for (const auto& [name, child] : node.children) text += fmt::format("{}({})", name, describe_node(*child));
   return text;
@@ -118,14 +118,20 @@ Task<> TreeWriter::change_name(Name name, std::shared_ptr<Node> node) {
   if (target.name.front() != name.name.front() || replaced == node) {
     if (!node->children.empty() || random_.generate_bool()) co_return;
     name.directory->children.erase(name.name);
+    --node->link_count;
     co_await run_change(is_directory ? client_.remove_directory(name.get_location())
                                      : client_.unlink(name.get_location()));
   } else if (!is_directory && !replaced && random_.generate_bool(0.3)) {
     target.directory->children[target.name] = node;
+    ++node->link_count;
     co_await run_change(client_.link(node->inode_id, target.get_location()));
+    // The write can overtake the resolution of the link.
+    if (mix_ == Mix::kAll)
+      co_await run_change(client_.open_file(node->inode_id)->write(0, fill_cells(*node, 0, 1)));
   } else if (!is_directory || (target.depth <= name.depth && (!replaced || replaced->children.empty()))) {
     name.directory->children.erase(name.name);
     target.directory->children[target.name] = node;
+    if (replaced) --replaced->link_count;
     co_await run_change(client_.rename(name.get_location(), target.get_location()));
   }
 }

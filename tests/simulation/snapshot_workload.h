@@ -27,6 +27,7 @@ class TreeWriter {
   struct Node {
     InodeId inode_id = 0;
     std::uint32_t mode = 0;
+    std::uint32_t link_count = 1;
     std::uint64_t size = 0;
     std::map<std::uint64_t, char> cells;  // By offset. Each is kCellSize equal bytes other than 0.
     std::map<std::string, std::shared_ptr<Node>> children;

@@ -25,9 +25,21 @@ void VersioningStore::put(std::string_view key, std::string_view value) {
   // The last occurrence of a field wins, so the record need not be parsed.
   pb::Entry stamp;
   stamp.set_snapshot_epoch(preserve_record(key));
+  if (get_table(key) == Table::kInode && stamp.snapshot_epoch() > retentions_.get_change_epoch())
+    record_late_change(key, parse_record<pb::Inode>(value));
   std::string stamped_value(value);
   stamp.AppendToString(&stamped_value);
   store_.put(key, stamped_value);
+}
+
+// A write to a file does not wait for the intent of a link or an unlink, whose commit may precede it by
+// epochs.
+void VersioningStore::record_late_change(std::string_view key, const pb::Inode& next) {
+  const Result<pb::Inode> previous = get_record_or_default<pb::Inode>(store_, key);
+  if (!previous) return;
+  const std::uint32_t difference = next.attributes().link_count() - previous->attributes().link_count();
+  if (difference != 0)
+    correct_link_counts(store_, retentions_, key, retentions_.get_change_epoch(), difference);
 }
 
 void VersioningStore::remove(std::string_view key) {

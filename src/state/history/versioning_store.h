@@ -26,6 +26,7 @@ class VersioningStore final : public ForwardingStore {
   SnapshotEpoch preserve_record(std::string_view key);
   template <typename Record>
   SnapshotEpoch preserve_record(std::string_view key, const std::string& value);
+  void record_late_change(std::string_view key, const pb::Inode& next);
   void preserve_blobs(InodeId project_id, Slot slot, const pb::Chunk& chunk);
 
   const RetentionTable& retentions_;

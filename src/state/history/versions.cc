@@ -45,6 +45,12 @@ void index_version(Store& store, const VersionName& name, SnapshotEpoch begin_ep
   change_history_size(store, name, static_cast<std::int64_t>(info.byte_count()));
 }
 
+void remove_version(Store& store, const VersionName& name, const pb::VersionInfo& info) {
+  store.remove(is_blob_key(name.key) ? std::string(name.key) : make_version_key(name.key, name.end_epoch));
+  store.remove(make_index_key(name));
+  change_history_size(store, name, -static_cast<std::int64_t>(info.byte_count()));
+}
+
 template <typename Record>
 bool needs_next_version(const SetState& state, const Record& record, SnapshotEpoch begin_epoch) {
   return state.retentions.needs_version(get_record_project(record), begin_epoch,
@@ -111,6 +117,34 @@ void add_blob_version(Store& store, const VersionName& name, SnapshotEpoch begin
     index_version(store, name, begin_epoch, store.get_blob_size(**location));
 }
 
+void correct_link_counts(Store& store, const RetentionTable& retentions, std::string_view inode_key,
+                         SnapshotEpoch epoch, std::uint32_t difference) {
+  std::vector<std::pair<SnapshotEpoch, pb::Inode>> versions;
+  const auto add_version = [&](std::string_view key, std::string_view value) {
+    versions.emplace_back(parse_end_epoch(key), parse_record<pb::Inode>(value));
+    return true;
+  };
+  if (!store.scan(make_version_key(inode_key, epoch + 1), get_prefix_end(make_version_prefix(inode_key)),
+                  add_version))
+    return;
+  for (auto& [end_epoch, inode] : versions) {
+    const InodeId project_id = get_record_project(inode);
+    const auto add_if_needed = [&](SnapshotEpoch end) {
+      if (retentions.needs_version(project_id, inode.snapshot_epoch(), end))
+        add_record_version(store, {project_id, end, inode_key}, inode.snapshot_epoch(),
+                           inode.SerializeAsString());
+    };
+    const VersionName name{project_id, end_epoch, inode_key};
+    const Result<pb::VersionInfo> info = get_record_or_default<pb::VersionInfo>(store, make_index_key(name));
+    if (!info) return;
+    remove_version(store, name, *info);
+    add_if_needed(epoch);
+    inode.set_snapshot_epoch(std::max(epoch, inode.snapshot_epoch()));
+    inode.mutable_attributes()->set_link_count(inode.attributes().link_count() + difference);
+    add_if_needed(end_epoch);
+  }
+}
+
 std::uint64_t get_listed_blob_size(std::string_view index_key, const pb::VersionInfo& info) {
   return info.byte_count() - index_key.size() - parse_index_key(index_key).key.size();
 }
@@ -154,12 +188,7 @@ Status collect_history(SetState& state, const pb::CollectHistory& request) {
     if (!state.owns(*find_record_slot(index_key, std::nullopt))) continue;
     SHOAL_ASSIGN(const std::optional<std::string> value, state.store.get(index_key));
     if (!value || !is_expired_version(state, index_key, *value)) continue;
-    const VersionName name = parse_index_key(index_key);
-    state.store.remove(is_blob_key(name.key) ? std::string(name.key)
-                                             : make_version_key(name.key, name.end_epoch));
-    state.store.remove(index_key);
-    change_history_size(state.store, name,
-                        -static_cast<std::int64_t>(parse_record<pb::VersionInfo>(*value).byte_count()));
+    remove_version(state.store, parse_index_key(index_key), parse_record<pb::VersionInfo>(*value));
   }
   return {};
 }

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "server/admission/space_cost.h"
+#include "state/history/snapshot_view.h"
 #include "state/history/versions.h"
 #include "state/namespace/records.h"
 #include "test_set/test_set.h"
@@ -85,6 +86,30 @@ TEST_F(HistoryTest, CheckFindsOverlappingVersions) {
   inode.set_snapshot_epoch(kFirstEpoch);
   put_record(set_.get_store(), make_inode_key(inode_id_), inode);
   EXPECT_THAT(list_faults(), Contains(HasSubstr("overlaps the next version")));
+}
+
+TEST_F(HistoryTest, LateResolutionCorrectsTheLinkCountOfLaterVersions) {
+  const auto raise_clock = [&](SnapshotEpoch epoch) {
+    set_.apply(
+        parse_command(fmt::format("request {{ clock: {} }} raise_clock {{}}", get_epoch_end(epoch - 1))));
+  };
+  ASSERT_TRUE(set_.call("prepare {{ transaction {{ session_id: 1 sequence: 1 }} step {{ add_link: {} }} }}",
+                        inode_id_)
+                  .get_status());
+  for (const SnapshotEpoch epoch : {kFirstEpoch + 3, kFirstEpoch + 4}) {
+    raise_clock(epoch);
+    set_.write_first_chunk(inode_id_, 0, "new");
+  }
+  set_.apply(parse_command(fmt::format(
+      "request {{ resolve {{ resolutions {{ session_id: 1 sequence: 1 committed: true timestamp: {} }} }} }}",
+      get_epoch_end(kFirstEpoch + 1))));
+  std::vector<std::uint32_t> link_counts;
+  for (SnapshotEpoch epoch = kFirstEpoch; epoch <= kFirstEpoch + 4; ++epoch) {
+    const auto inode = SnapshotView(set_.get_state(), {0, epoch}).find_inode(inode_id_);
+    link_counts.push_back(inode->value_or(pb::Inode()).attributes().link_count());
+  }
+  EXPECT_THAT(link_counts, testing::ElementsAre(1, 1, 2, 2, 2));
+  EXPECT_THAT(list_faults(), IsEmpty());
 }
 
 TEST_F(HistoryTest, UnlinkUnderASnapshotIsChargedAsGrowth) {
