@@ -30,6 +30,10 @@ void add_reads(const pb::SetRequest& request, const SetState& state, ReadSet& re
   }
   // The intents hold these locks already, so nothing blocks their resolution.
   for (Lock& lock : step_reads.locks) reads.keys.push_back(std::move(lock.key));
+  if (state.retentions.empty()) return;
+  // For correct_link_counts.
+  reads.add_prefix(make_key(Table::kInodeVersion));
+  reads.add_prefix(make_key(Table::kVersionIndex));
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
