@@ -23,9 +23,9 @@ Status publish_version(FileSystem& client, std::uint64_t count) {
 
 }  // namespace
 
-SnapshotCheck::SnapshotCheck(TestCluster& cluster, std::filesystem::path directory)
+SnapshotCheck::SnapshotCheck(TestCluster& cluster, const std::filesystem::path& directory)
     : cluster_(cluster),
-      copy_path_(std::move(directory) / "snapshot-copy"),
+      copy_path_(directory / "snapshot-copy"),
       publisher_([this](const std::stop_token& stop) { publish_versions(stop); }),
       administrator_([this](const std::stop_token& stop) { take_snapshots(stop); }) {}
 

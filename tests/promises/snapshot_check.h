@@ -15,7 +15,7 @@ namespace shoal::promises {
 class SnapshotCheck {
  public:
   // The copies go to `directory`.
-  SnapshotCheck(TestCluster& cluster, std::filesystem::path directory);
+  SnapshotCheck(TestCluster& cluster, const std::filesystem::path& directory);
 
   // Requires a healthy cluster. Reads the remaining snapshots once more.
   Status finish_check();
