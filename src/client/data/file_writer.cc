@@ -66,7 +66,8 @@ std::vector<ChunkRange> list_unapplied_ranges(std::span<const ChunkRange> ranges
   return unapplied;
 }
 
-// Returns kStaleDataEpoch only if no request failed otherwise.
+}  // namespace
+
 Status combine_statuses(std::span<const Status> statuses) {
   Status result;
   for (const Status& status : statuses) {
@@ -74,8 +75,6 @@ Status combine_statuses(std::span<const Status> statuses) {
   }
   return result;
 }
-
-}  // namespace
 
 Status check_file_range(std::uint64_t offset, std::uint64_t length) {
   if (offset <= kMaxFileSize && length <= kMaxFileSize - offset) return {};
@@ -173,30 +172,33 @@ Task<Status> FileWriter::renew_append(std::uint64_t epoch) {
   co_return reply.get_status();
 }
 
+Task<> FileWriter::renew_periodically(std::uint64_t epoch, AppendProgress& progress) {
+  EventLoop& loop = session_.get_loop();
+  // An append that waits for an unreachable set must not block the file's other writers.
+  const Duration stall_timeout =
+      kAppendBatchDuration * (1 << std::min(progress.attempt_index, kMaxAppendRestartCount));
+  while (!progress.is_cancelled) {
+    co_await sleep_for(loop, kAppendRenewalPeriod);
+    // The chunks may only be queued behind other transfers. Epoch 0 prevents expiry but keeps no turn.
+    const Status status = co_await renew_append(loop.now() - progress.time < stall_timeout ? epoch : 0);
+    progress.is_cancelled = status.code() == ErrorCode::kStaleDataEpoch;
+  }
+}
+
+// A hole without ranges changes no content, but its reservation cancels the append.
+Task<> FileWriter::cancel_append(std::uint64_t offset, std::uint64_t end) {
+  static_cast<void>(co_await modify_stripes({.offset = std::max(offset, kChunkSize), .end = end}));
+}
+
 // Concurrent requests share the link but each has its own timeout, so the first batch is one chunk.
 // The WriteBudget has already fitted buffered writes to the link.
 Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modification,
                                                         const pb::StripeState& stripes,
                                                         std::uint32_t attempt_index) {
   EventLoop& loop = session_.get_loop();
-  MonotonicTime batch_start_time = loop.now();
-  // An append that waits for an unreachable set must not block the file's other writers.
-  const Duration stall_timeout =
-      kAppendBatchDuration * (1 << std::min(attempt_index, kMaxAppendRestartCount));
-  Status renewal;
-  const auto renew_periodically = [&]() -> Task<> {
-    while (renewal.code() != ErrorCode::kStaleDataEpoch) {
-      co_await sleep_for(loop, kAppendRenewalPeriod);
-      if (loop.now() - batch_start_time < stall_timeout) {
-        renewal = co_await renew_append(stripes.data_epoch());
-      } else {
-        // The batch may only be queued behind other transfers. Epoch 0 prevents expiry but keeps no turn.
-        static_cast<void>(co_await renew_append(/*epoch=*/0));
-      }
-    }
-  };
+  AppendProgress progress{.attempt_index = attempt_index, .time = loop.now()};
   TaskScope renewals;
-  renewals.spawn(renew_periodically());
+  renewals.spawn(renew_periodically(stripes.data_epoch(), progress));
 
   const std::vector<ChunkRange> ranges = list_later_ranges(modification.offset, modification.end, stripes);
   std::size_t batch_size = buffering_time_ != 0 ? ranges.size() : 1;
@@ -206,9 +208,9 @@ Task<Result<pb::Outcome>> FileWriter::write_exclusively(const Modification& modi
     const std::vector<Status> statuses = co_await modify_later_chunks(modification, stripes, batch);
     SHOAL_CO_TRY(combine_statuses(statuses));
     if (attempt_index < kMaxAppendRestartCount) progress_time_ = loop.now();
-    if (renewal.code() == ErrorCode::kStaleDataEpoch) co_return renewal.error();
-    const Duration duration = loop.now() - batch_start_time;
-    batch_start_time += duration;
+    if (progress.is_cancelled) co_return ErrorCode::kStaleDataEpoch;
+    const Duration duration = loop.now() - progress.time;
+    progress.time += duration;
     if (duration < kAppendBatchDuration / 2) batch_size = std::min(batch_size * 2, kMaxConcurrentChunkCount);
     if (duration > kAppendBatchDuration) batch_size = (batch_size + 1) / 2;
   }
@@ -333,10 +335,10 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_buffering_time(buffering_time_);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
   for (const auto& [set_id, set_clock] : chunk_clocks_) *write.add_chunk_clocks() = set_clock;
-  if (!modification.content.empty() && modification.end > modification.offset)
+  const bool is_append = modification.finishes_append || modification.continues_append;
+  if (is_append || (!modification.content.empty() && modification.end > modification.offset))
     write.set_end(modification.end);
-  if (modification.finishes_append)
-    append_byte_range(*write.mutable_written_ranges(), modification.offset, modification.end);
+  if (is_append) append_byte_range(*write.mutable_written_ranges(), modification.offset, modification.end);
   for (const ChunkRange& range : modification.hole_ranges)
     append_byte_range(*write.mutable_cleared_ranges(), range.get_file_offset(), range.get_file_end());
   std::vector<Bytes> payloads;
@@ -362,6 +364,46 @@ Task<Result<pb::Outcome>> FileWriter::append_batch(std::vector<Bytes> pieces, st
   return append_pieces(std::move(pieces), expected_size, /*turn_id=*/0);
 }
 
+pb::SetRequest FileWriter::make_append_request(std::uint64_t length,
+                                               std::optional<std::uint64_t> expected_size,
+                                               std::uint32_t attempt_index) const {
+  pb::SetRequest request;
+  pb::Append& append = *request.mutable_append();
+  append.set_inode_id(inode_id_);
+  append.set_length(length);
+  append.set_buffering_time(buffering_time_);
+  append.set_attempt_index(attempt_index);
+  if (expected_size) append.set_expected_size(*expected_size);
+  return request;
+}
+
+Task<Result<pb::StripeState>> FileWriter::start_stream(std::uint64_t offset, std::uint64_t end,
+                                                       std::uint32_t attempt_index) {
+  grant_.reset();  // The writes precede the session's locks.
+  if (attempt_index != 0) SHOAL_CO_TRY(check_deadline());
+  const SetReply reply =
+      co_await call_under_page_lease(make_append_request(end - offset, offset, attempt_index), {});
+  if (reply.get_code() != ErrorCode::kNeedsTransaction) co_return reply.get_status().error();
+  co_return reply.response.outcome().attributes().stripes();
+}
+
+Task<Status> FileWriter::write_stream_chunk(pb::StripeState stripes, std::uint64_t offset, Bytes content) {
+  const ChunkRange range = get_chunk_range(get_chunk_index(offset), offset, offset + content.size());
+  const Modification modification{.content = ChunkedContent(offset, {std::move(content)})};
+  co_return co_await modify_later_chunk(modification, stripes, range);
+}
+
+Task<Result<pb::Outcome>> FileWriter::publish_stream(const pb::StripeState& stripes, std::uint64_t offset,
+                                                     std::uint64_t end, std::int64_t modification_time,
+                                                     bool is_last) {
+  buffering_time_ = modification_time;
+  const Modification modification{
+      .offset = offset, .end = end, .finishes_append = is_last, .continues_append = !is_last};
+  SHOAL_CO_ASSIGN(pb::Outcome outcome, co_await modify_inode(modification, &stripes));
+  call_start_time_ = progress_time_ = session_.get_loop().now();
+  co_return outcome;
+}
+
 // The inode's leader performs an append that carries its content, and gives a larger one an epoch.
 Task<Result<pb::Outcome>> FileWriter::append_pieces(std::vector<Bytes> pieces,
                                                     std::optional<std::uint64_t> expected_size,
@@ -373,14 +415,9 @@ Task<Result<pb::Outcome>> FileWriter::append_pieces(std::vector<Bytes> pieces,
   if (expected_size.value_or(0) + length <= kChunkSize) payloads.push_back(concatenate(pieces));
   for (std::uint32_t attempt_index = 0;; ++attempt_index) {
     if (attempt_index != 0) SHOAL_CO_TRY(check_deadline());
-    pb::SetRequest request;
-    request.mutable_append()->set_inode_id(inode_id_);
-    request.mutable_append()->set_length(length);
-    request.mutable_append()->set_buffering_time(buffering_time_);
-    request.mutable_append()->set_attempt_index(attempt_index);
+    pb::SetRequest request = make_append_request(length, expected_size, attempt_index);
     request.mutable_append()->set_turn_id(turn_id);
     if (time_changes_ != nullptr) *request.mutable_append()->mutable_time_changes() = *time_changes_;
-    if (expected_size) request.mutable_append()->set_expected_size(*expected_size);
     const SetReply reply = co_await call_under_page_lease(std::move(request), payloads);
     if (reply.get_code() != ErrorCode::kNeedsTransaction) {
       SHOAL_CO_TRY(reply.get_status());
@@ -394,10 +431,7 @@ Task<Result<pb::Outcome>> FileWriter::append_pieces(std::vector<Bytes> pieces,
     Result<pb::Outcome> outcome = co_await write_exclusively(
         modification, reply.response.outcome().attributes().stripes(), attempt_index);
     if (outcome) outcome->set_offset(offset);
-    // A hole without ranges changes no content. Its reservation cancels the append, which frees the chunks.
-    if (outcome.code() == ErrorCode::kNoSpace)
-      static_cast<void>(
-          co_await modify_stripes({.offset = std::max(offset, kChunkSize), .end = modification.end}));
+    if (outcome.code() == ErrorCode::kNoSpace) co_await cancel_append(offset, modification.end);
     if (outcome.code() != ErrorCode::kStaleDataEpoch) co_return outcome;
   }
 }

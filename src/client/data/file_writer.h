@@ -16,9 +16,18 @@ namespace shoal {
 
 // Fails with kFileTooLarge.
 Status check_file_range(std::uint64_t offset, std::uint64_t length);
+// Returns kStaleDataEpoch only if no request failed otherwise.
+Status combine_statuses(std::span<const Status> statuses);
 
 class FileWriter {
  public:
+  // Of the holder of an append's epoch.
+  struct AppendProgress {
+    std::uint32_t attempt_index = 0;
+    MonotonicTime time;  // Of the last completed step.
+    bool is_cancelled = false;
+  };
+
   FileWriter(Session& session, InodeId inode_id, PageLease& page_lease, PageLease::Access& access)
       : session_(session),
         inode_id_(inode_id),
@@ -42,6 +51,18 @@ class FileWriter {
   [[nodiscard]] std::size_t get_applied_length() const { return applied_length_; }
   Task<Status> allocate_range(std::uint64_t offset, std::uint64_t length, AllocationMode mode);
 
+  // The steps of a WriteStream. start_stream obtains an epoch for appending [offset, end).
+  Task<Result<pb::StripeState>> start_stream(std::uint64_t offset, std::uint64_t end,
+                                             std::uint32_t attempt_index);
+  Task<Status> write_stream_chunk(pb::StripeState stripes, std::uint64_t offset, Bytes content);
+  // Unless `is_last`, the append stays pending, and the outcome has further reserved chunks.
+  Task<Result<pb::Outcome>> publish_stream(const pb::StripeState& stripes, std::uint64_t offset,
+                                           std::uint64_t end, std::int64_t modification_time, bool is_last);
+  // Returns only after the append's cancellation.
+  Task<> renew_periodically(std::uint64_t epoch, AppendProgress& progress);
+  // Frees the chunks that an unfinished append has written in [offset, end).
+  Task<> cancel_append(std::uint64_t offset, std::uint64_t end);
+
  private:
   using Purpose = pb::ReserveChunks::Purpose;
 
@@ -51,6 +72,7 @@ class FileWriter {
     std::uint64_t end = 0;
     ChunkedContent content;
     bool finishes_append = false;
+    bool continues_append = false;
     bool closes_write = false;
     bool continues_hole = false;
     std::vector<ChunkRange> hole_ranges;  // The parts of a hole in the later chunks that hold data.
@@ -65,6 +87,9 @@ class FileWriter {
   Task<Result<pb::Outcome>> modify(Modification modification);
   Task<Result<pb::Outcome>> append_pieces(std::vector<Bytes> pieces,
                                           std::optional<std::uint64_t> expected_size, std::uint64_t turn_id);
+  [[nodiscard]] pb::SetRequest make_append_request(std::uint64_t length,
+                                                   std::optional<std::uint64_t> expected_size,
+                                                   std::uint32_t attempt_index) const;
   // For the holder of an append's epoch.
   Task<Result<pb::Outcome>> write_exclusively(const Modification& modification,
                                               const pb::StripeState& stripes, std::uint32_t attempt_index);
@@ -92,7 +117,7 @@ class FileWriter {
   pb::SetClock inode_clock_;                        // See state/namespace/witnessed_clocks.h.
   std::map<SetId, pb::SetClock> chunk_clocks_;
   std::size_t applied_length_ = 0;
-  std::int64_t buffering_time_ = 0;  // Not 0 in append_batch.
+  std::int64_t buffering_time_ = 0;  // Not 0 for buffered writes.
   const pb::SetAttributes* time_changes_ = nullptr;
 };
 

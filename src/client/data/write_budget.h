@@ -9,17 +9,15 @@ namespace shoal {
 class WriteBudget {
  public:
   static constexpr std::size_t kMinLimit = 4 * kMiB;
-  static constexpr std::size_t kMaxLimit = 32 * kMiB;
+  static constexpr std::size_t kMaxLimit = 16 * kMiB;
 
   explicit WriteBudget(EventLoop& loop) : loop_(loop) {}
 
   [[nodiscard]] bool has_capacity(std::size_t byte_count) const { return used_bytes_ + byte_count <= limit_; }
-  // A file fills one batch while it sends another.
-  [[nodiscard]] std::size_t get_max_batch_bytes() const { return limit_ / 2; }
   void acquire_bytes(std::size_t byte_count) { used_bytes_ += byte_count; }
   void release_bytes(std::size_t byte_count) { used_bytes_ -= byte_count; }
-  // Call it before the batch's release_bytes.
-  void record_batch_duration(Duration duration);
+  // Call it before the release_bytes of the saved writes.
+  void record_save_duration(Duration duration);
 
   // Suspends buffering, so that the write that does not fit gets the ENOSPC.
   void record_nearly_full_set();

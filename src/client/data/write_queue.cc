@@ -1,17 +1,22 @@
 #include "client/data/write_queue.h"
 
-#include "client/data/file_writer.h"
+#include <absl/cleanup/cleanup.h>
+
+#include "client/data/write_stream.h"
+#include "protocol/stream_publication.h"
 #include "protocol/time_changes.h"
 
 namespace shoal {
 namespace {
 
-// A batch of less than a chunk waits this long for further writes.
+// An incomplete chunk waits this long for further writes.
 constexpr Duration kMergeDelay = 10ms;
 // The memory that one write takes beside its content.
 constexpr std::size_t kWriteOverheadBytes = 96;
 // Only the reply to a change reports a nearly full set, so the first write after this long is not buffered.
 constexpr Duration kMaxIdleDuration = 2s;
+// The chunks of every buffered write are then reserved after one publication.
+static_assert(WriteBudget::kMaxLimit <= kStreamReservationSize);
 
 }  // namespace
 
@@ -25,8 +30,9 @@ WriteQueue::WriteQueue(Session& session, InodeId inode_id)
     : session_(session),
       inode_id_(inode_id),
       page_lease_(PageLease::get_instance(session, inode_id)),
-      batch_due_(session.get_loop()),
-      batch_finished_(session.get_loop()) {}
+      buffer_(session.get_loop()),
+      segment_sealed_(session.get_loop()),
+      writes_finished_(session.get_loop()) {}
 
 WriteQueue::~WriteQueue() { session_.write_queues.erase(inode_id_); }
 
@@ -35,7 +41,8 @@ std::optional<std::uint64_t> WriteQueue::find_end_offset() const {
   if (exclusion_count_ != 0 || !session_.watches.may_buffer_writes(inode_id_) ||
       session_.lock_grants.contains(inode_id_) || session_.write_budget.is_suspended())
     return std::nullopt;
-  return has_writes() ? end_offset_ : session_.watches.find_leased_size(inode_id_, kMaxIdleDuration);
+  return has_writes() ? buffer_.get_end().offset
+                      : session_.watches.find_leased_size(inode_id_, kMaxIdleDuration);
 }
 
 Task<std::optional<std::uint64_t>> WriteQueue::try_add_write(std::optional<std::uint64_t> offset,
@@ -49,31 +56,38 @@ Task<std::optional<std::uint64_t>> WriteQueue::try_add_write(std::optional<std::
     if (!end_offset || offset.value_or(*end_offset) != *end_offset || loss_count != loss_count_ ||
         !check_file_range(*end_offset, content.size()))
       co_return std::nullopt;
-    if (budget.has_capacity(charged_bytes) && next_batch_.charged_bytes < budget.get_max_batch_bytes()) break;
-    // The other files' batches may be waiting for an unavailable set.
+    if (budget.has_capacity(charged_bytes)) break;
+    // The other files' writes may be waiting for an unavailable set.
     if (!has_writes()) co_return std::nullopt;
-    co_await batch_finished_.wait();
+    co_await writes_finished_.wait();
   }
   PageLease::Pin unleased_access = page_lease_->try_start_unleased_access();
   if (!unleased_access) co_return std::nullopt;
-  const bool was_idle = !has_writes();
-  ++added_count_;
-  end_offset_ = *end_offset + content.size();
   budget.acquire_bytes(charged_bytes);
-  next_batch_.charged_bytes += charged_bytes;
-  next_batch_.length += content.size();
   session_.latest_file_time =
       std::max(session_.latest_file_time, session_.router.estimate_server_time() / 1ns);
-  next_batch_.modification_time = session_.latest_file_time;
-  next_batch_.content.add_content(*end_offset, std::move(content));
-  if (next_batch_.charged_bytes >= kChunkSize && !std::exchange(is_batch_due_, true)) batch_due_.notify_all();
-  if (was_idle) session_.start_cleanup(send_batches(shared_from_this(), std::move(unleased_access)));
+  const std::size_t segment_count = buffer_.get_segments().size();
+  buffer_.add_write(*end_offset, std::move(content), charged_bytes, session_.latest_file_time);
+  if (buffer_.get_segments().size() != segment_count) start_segments();
+  if (!std::exchange(is_saving_, true))
+    session_.start_cleanup(save_writes(shared_from_this(), std::move(unleased_access)));
   co_return end_offset;
 }
 
+void WriteQueue::seal_writes() {
+  buffer_.seal_segment();
+  start_segments();
+}
+
+void WriteQueue::start_segments() {
+  if (stream_ != nullptr) stream_->send_segments();
+  segment_sealed_.notify_all();
+}
+
 Task<> WriteQueue::drain_writes() {
-  if (next_batch_.length != 0 && !std::exchange(is_batch_due_, true)) batch_due_.notify_all();
-  for (const std::uint64_t count = added_count_; finished_count_ < count;) co_await batch_finished_.wait();
+  if (has_writes()) seal_writes();
+  for (const std::uint64_t count = buffer_.get_end().write_count; buffer_.get_begin().write_count < count;)
+    co_await writes_finished_.wait();
 }
 
 Task<WriteQueue::Exclusion> WriteQueue::exclude_writes() {
@@ -84,51 +98,69 @@ Task<WriteQueue::Exclusion> WriteQueue::exclude_writes() {
 }
 
 Task<std::optional<pb::Attributes>> WriteQueue::try_save_with_changes(pb::SetAttributes changes) {
-  if (next_batch_.length == 0 || end_offset_ > kChunkSize || exclusion_count_ != 0 ||
-      !changes_only_times(changes))
+  if (!has_writes() || batched_count_ == buffer_.get_end().write_count ||
+      buffer_.get_end().offset > kChunkSize || exclusion_count_ != 0 || !changes_only_times(changes))
     co_return std::nullopt;
   const auto time_changes = std::make_shared<TimeChanges>(TimeChanges{.changes = std::move(changes)});
-  next_batch_.time_changes = time_changes;
+  time_changes_ = time_changes;
   const Exclusion exclusion = co_await exclude_writes();
   co_return std::move(time_changes->result);
 }
 
-Task<> WriteQueue::send_batches(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access) {
+Task<> WriteQueue::save_writes(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access) {
   const PageLease::Pin pin = std::move(unleased_access);  // It must end before `self`.
   while (self->has_writes()) {
-    if (!self->is_batch_due_) co_await self->batch_due_.wait_for(kMergeDelay);
-    co_await self->send_batch();
+    if (self->buffer_.get_segments().empty()) co_await self->segment_sealed_.wait_for(kMergeDelay);
+    if (self->buffer_.get_segments().empty()) self->buffer_.seal_segment();
+    PageLease::Access access;
+    FileWriter writer(self->session_, self->inode_id_, *self->page_lease_, access);
+    Task<Status> saving =
+        self->buffer_.get_begin().offset < kChunkSize ? self->save_batch(writer) : self->save_stream(writer);
+    const Status status = co_await saving;
+    if (!status) self->discard_writes(status.error());
   }
+  self->is_saving_ = false;
 }
 
-Task<> WriteQueue::send_batch() {
-  Batch batch = std::exchange(next_batch_, {});
-  is_batch_due_ = false;
-  const std::uint64_t count = added_count_;
-  const MonotonicTime start_time = session_.get_loop().now();
-  PageLease::Access access;
-  FileWriter writer(session_, inode_id_, *page_lease_, access);
-  const std::shared_ptr<TimeChanges> time_changes = batch.time_changes.lock();
+Task<Status> WriteQueue::save_batch(FileWriter& writer) {
+  buffer_.seal_segment();
+  const WriteBoundary end = buffer_.get_end();
+  batched_count_ = end.write_count;
+  std::vector<Bytes> pieces;
+  for (const WriteBuffer::Segment& segment : buffer_.get_segments()) pieces.push_back(segment.content);
+  const std::shared_ptr<TimeChanges> time_changes = std::exchange(time_changes_, {}).lock();
   const pb::SetAttributes* changes = time_changes ? &time_changes->changes : nullptr;
-  const Result<pb::Outcome> outcome = co_await writer.append_batch(
-      batch.content.take_parts(), end_offset_ - batch.length, batch.modification_time, changes);
-  if (outcome && time_changes &&
-      (!changes->has_checked_uid() || changes->checked_uid() == outcome->attributes().uid()))
-    time_changes->result = outcome->attributes();
-  session_.write_budget.record_batch_duration(session_.get_loop().now() - start_time);
-  session_.write_budget.release_bytes(batch.charged_bytes);
-  finished_count_ = count;
-  if (!outcome) discard_writes(outcome.error());
-  batch_finished_.notify_all();
+  SHOAL_CO_ASSIGN(const pb::Outcome outcome,
+                  co_await writer.append_batch(std::move(pieces), buffer_.get_begin().offset,
+                                               end.modification_time, changes));
+  if (time_changes && (!changes->has_checked_uid() || changes->checked_uid() == outcome.attributes().uid()))
+    time_changes->result = outcome.attributes();
+  finish_writes(end);
+  co_return {};
+}
+
+Task<Status> WriteQueue::save_stream(FileWriter& writer) {
+  WriteStream stream(session_.get_loop(), writer, buffer_, std::bind_front(&WriteQueue::finish_writes, this));
+  stream_ = &stream;
+  const absl::Cleanup end_stream = [this] { stream_ = nullptr; };
+  co_return co_await stream.save_segments();
+}
+
+void WriteQueue::finish_writes(WriteBoundary boundary) {
+  session_.write_budget.record_save_duration(session_.get_loop().now() -
+                                             buffer_.get_segments().front().seal_time);
+  session_.write_budget.release_bytes(boundary.charged_bytes - buffer_.get_begin().charged_bytes);
+  buffer_.remove_writes(boundary);
+  writes_finished_.notify_all();
 }
 
 void WriteQueue::discard_writes(const Error& cause) {
-  session_.write_budget.release_bytes(std::exchange(next_batch_, {}).charged_bytes);
-  finished_count_ = added_count_;
+  time_changes_.reset();
   ++loss_count_;
   const bool keeps_code = is_space_error(cause.code) || cause.code == ErrorCode::kTimeout;
   last_loss_ = make_error(keeps_code ? cause.code : ErrorCode::kIo,
                           "buffered writes to inode {} were not saved: {}", inode_id_, cause.to_string());
+  finish_writes(buffer_.get_end());
   if (loss_handler_) loss_handler_(last_loss_);
 }
 

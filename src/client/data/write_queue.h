@@ -2,15 +2,18 @@
 //
 // Invariants:
 // - It holds one contiguous range at the end of the file, which it has accepted under the write lease.
-// - One batch is in flight. It is an atomic append of whole writes, so the file always has a prefix of them.
-// - The failure of a batch discards every later write.
+// - Each commit of the size appends whole writes, so the file always has a prefix of them.
+// - A failure discards every unsaved write.
 // - While it holds a write, the session starts neither a page lease nor another change of the file.
 #pragma once
 
 #include "client/cache/page_lease.h"
-#include "client/data/chunked_content.h"
+#include "client/data/write_buffer.h"
 
 namespace shoal {
+
+class FileWriter;
+class WriteStream;
 
 class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
  public:
@@ -27,7 +30,7 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
   [[nodiscard]] std::optional<std::uint64_t> find_end_offset() const;
   // As OpenFile::try_buffer_write. It returns no value after a loss during the call.
   Task<std::optional<std::uint64_t>> try_add_write(std::optional<std::uint64_t> offset, Bytes content);
-  [[nodiscard]] bool has_writes() const { return finished_count_ != added_count_; }
+  [[nodiscard]] bool has_writes() const { return !buffer_.empty(); }
   // Returns once the earlier writes are saved or lost.
   Task<> drain_writes();
   // Also drains.
@@ -49,32 +52,29 @@ class WriteQueue : public std::enable_shared_from_this<WriteQueue> {
     std::optional<pb::Attributes> result;
   };
 
-  struct Batch {
-    ChunkMerger content;
-    std::uint64_t length = 0;
-    std::size_t charged_bytes = 0;
-    std::int64_t modification_time = 0;       // Of the last write.
-    std::weak_ptr<TimeChanges> time_changes;  // Their owner holds an Exclusion, so they follow every write.
-  };
-
-  static Task<> send_batches(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access);
-  Task<> send_batch();
+  void seal_writes();
+  void start_segments();
+  static Task<> save_writes(std::shared_ptr<WriteQueue> self, PageLease::Pin unleased_access);
+  // For writes that start in the first chunk.
+  Task<Status> save_batch(FileWriter& writer);
+  Task<Status> save_stream(FileWriter& writer);
+  void finish_writes(WriteBoundary boundary);
   void discard_writes(const Error& cause);
 
   Session& session_;
   InodeId inode_id_;
   std::shared_ptr<PageLease> page_lease_;
-  Batch next_batch_;
-  bool is_batch_due_ = false;
-  std::uint64_t end_offset_ = 0;  // Valid while has_writes.
-  std::uint64_t added_count_ = 0;
-  std::uint64_t finished_count_ = 0;
+  WriteBuffer buffer_;
+  bool is_saving_ = false;
+  WriteStream* stream_ = nullptr;
+  std::uint64_t batched_count_ = 0;          // The write_count at the end of the last batch.
+  std::weak_ptr<TimeChanges> time_changes_;  // Their owner holds an Exclusion, so they follow every write.
   std::size_t exclusion_count_ = 0;
   std::uint64_t loss_count_ = 0;
   Status last_loss_;
   std::function<void(const Status&)> loss_handler_;
-  Notifier batch_due_;
-  Notifier batch_finished_;
+  Notifier segment_sealed_;
+  Notifier writes_finished_;
 };
 
 // As WriteQueue::drain_writes, for an inode that may have no queue.

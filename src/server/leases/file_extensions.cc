@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/file_lock_rules.h"
+#include "protocol/stream_publication.h"
 
 namespace shoal {
 namespace {
@@ -20,7 +21,8 @@ void FileExtensions::record_change(const pb::SetRequest& request, const pb::Outc
   if (position == files_.end() || outcome.is_repeated() || request.has_reserve_chunks()) return;
   File& file = position->second;
   const std::uint64_t size = outcome.attributes().size();
-  const bool may_append = request.has_append() || request.write_inode().finishes_append();
+  const bool may_append = request.has_append() || request.write_inode().finishes_append() ||
+                          continues_append(request.write_inode());
   if (size > file.size && !may_append) file.ranges += PageRange(file.size, size);
   file.size = request.has_set_attributes() ? size : std::max(file.size, size);
   if (request.has_set_attributes()) file.ranges -= PageRange(size, kMaxFileSize);

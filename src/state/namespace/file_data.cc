@@ -4,6 +4,7 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/chunk_range.h"
+#include "protocol/stream_publication.h"
 #include "state/namespace/block_map.h"
 #include "state/namespace/extents.h"
 #include "state/namespace/inodes.h"
@@ -155,7 +156,13 @@ Status write_inode(SetState& state, const pb::WriteInode& request, std::uint32_t
       is_enforced(SafetyRule::kCheckDataEpoch)) {
     return ErrorCode::kStaleDataEpoch;
   }
-  if (request.finishes_append() && attributes.size() != request.offset()) return ErrorCode::kStaleDataEpoch;
+  const bool is_continued = state.command_version >= 3 && continues_append(request);
+  if ((request.finishes_append() || is_continued) && attributes.size() != request.offset())
+    return ErrorCode::kStaleDataEpoch;
+  if (is_continued) {
+    const std::uint64_t reserved_end = std::min(request.end() + kStreamReservationSize, kMaxFileSize);
+    add_reservation(*inode.mutable_attributes(), get_later_chunks(request.offset(), reserved_end));
+  }
   return apply_write(state, inode, request, payload_size, outcome);
 }
 
