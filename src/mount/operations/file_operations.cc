@@ -22,9 +22,14 @@ Task<Result<Bytes>> read_content(const OpenDescription& handle, std::uint64_t of
 }
 
 // The submitter of an asynchronous write may already be in another call, so the call must name the same file.
-bool is_write_to_file(const SystemCall& call, pid_t thread_id, FileId file_id) {
+// That of a write that extends the file waits for the reply.
+bool is_write_to_file(const SystemCall& call, const KernelWrite& write, FileId file_id) {
   const std::optional<int> descriptor = call.find_written_descriptor();
-  return descriptor && get_descriptor_file_id(thread_id, *descriptor) == file_id;
+  if (!descriptor) return false;
+  if (write.arrival.extends_kernel_size && call.has_single_buffer() &&
+      call.arguments[2] == write.content.size())
+    return true;
+  return get_descriptor_file_id(write.thread_id, *descriptor) == file_id;
 }
 
 // For an append of `length` bytes whose call was not gathered. The vectored call of an untraceable caller is
@@ -133,7 +138,7 @@ Task<Result<std::size_t>> FileSystem::identify_and_write(const Caller& caller, O
         write.is_ambiguous || !handle.has_unidentified_write ? kPreemptedCallerTimeout : 0s;
     call = co_await find_call_unless_busy(loop_, write.thread_id, timeout);
   }
-  if (call && !is_write_to_file(*call, write.thread_id, file_id)) call.reset();
+  if (call && !is_write_to_file(*call, write, file_id)) call.reset();
   if (inspects_overwrite) handle.has_unidentified_write = !call;
   if (call && (write.is_append || write.is_ambiguous)) {
     write.is_append = call->is_appending_write(has_append_flag);
