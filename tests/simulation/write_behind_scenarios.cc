@@ -1,4 +1,5 @@
 // Buffered writes: their cost, their visibility, and what remains of them after a fault.
+#include "protocol/stream_publication.h"
 #include "simulation/failure.h"
 #include "simulation/file_authority.h"
 #include "simulation/scenario.h"
@@ -103,7 +104,44 @@ void run_lost_buffered_writes(Simulation& simulation) {
   expect_true(test_bed.read_content(test_bed.get_client()) == prefix, "a lost write took effect later");
 }
 
-const DirectedScenarios kScenarios{{"merged-writes", run_merged_writes},
+// Chunks arrive out of order, and the writer is cut off while its append is pending.
+void run_streamed_writes(Simulation& simulation) {
+  WriteBehindTestBed test_bed(simulation, 2);
+  int continuation_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> Duration {
+    if (packet.is_request(pb::SetRequest::kWriteInode) && continues_append(packet.request.write_inode()))
+      ++continuation_count;
+    return packet.is_request(pb::SetRequest::kWriteChunk)
+               ? simulation.get_random().generate_duration(0ms, 50ms)
+               : 0s;
+  });
+  test_bed.write_random_records(40);
+  if (simulation.get_random().generate_bool()) move_file_authority(test_bed, test_bed.inode_id);
+  test_bed.write_random_records(20);
+  test_bed.run_call(test_bed.file->sync_writes());
+  expect_true(test_bed.read_content(test_bed.writer.client) == test_bed.expected,
+              "a synced write is missing");
+
+  const std::size_t synced_size = test_bed.expected.size();
+  continuation_count = 0;
+  for (int index = 0; index < 100 && continuation_count < 2; ++index) test_bed.write_record(700'001);
+  expect_true(continuation_count >= 2, "no publication kept its epoch");
+  simulation.run_for(simulation.get_random().generate_duration(0ms, 20ms));
+  simulation.get_network().isolate("writer");
+  std::string content = test_bed.read_content(test_bed.get_client());
+  test_bed.expect_prefix(content);
+  expect_true(content.size() >= synced_size, "a synced write is missing");
+  // A write beyond the end must not expose the unpublished chunks.
+  content.resize(test_bed.expected.size());
+  test_bed.run_call(
+      test_bed.get_client().open_file(test_bed.inode_id)->write(content.size(), Bytes(std::string("z"))));
+  expect_true(test_bed.read_content(test_bed.get_client()) == content + "z",
+              "a lost write took effect later");
+  simulation.get_network().heal();
+}
+
+const DirectedScenarios kScenarios{{"streamed-writes", run_streamed_writes},
+                                   {"merged-writes", run_merged_writes},
                                    {"visible-buffered-writes", run_visible_buffered_writes},
                                    {"lost-buffered-writes", run_lost_buffered_writes}};
 
