@@ -89,6 +89,16 @@ Task<Status> remove_file(Client& client, const Caller& caller, const Name& name,
   return remove_name(client, caller, name, std::move(ancestor_ids), &Client::unlink);
 }
 
+Task<Status> remove_file_if(Client& client, const Caller& caller, const Name& name, InodeId inode_id,
+                            InodeCondition condition, std::vector<InodeId> ancestor_ids) {
+  SHOAL_CO_ASSIGN(
+      const CheckedInode checked_id,
+      co_await check_removal(client, caller, name, /*changes_parent=*/false, /*is_first_attempt=*/true));
+  if (checked_id.value_or(inode_id) != inode_id) co_return ErrorCode::kStaleHandle;
+  co_return co_await client.unlink_if(name.get_location(), inode_id, std::move(condition),
+                                      std::move(ancestor_ids));
+}
+
 Task<Status> remove_directory(Client& client, const Caller& caller, const Name& name,
                               std::vector<InodeId> ancestor_ids) {
   return remove_name(client, caller, name, std::move(ancestor_ids), &Client::remove_directory);

@@ -1,4 +1,5 @@
 // Client::unlink and Client::remove_directory.
+#include "client/attribute_conversion.h"
 #include "client/client.h"
 #include "client/names/directory_moves.h"
 #include "client/names/lookup.h"
@@ -82,6 +83,18 @@ Task<Status> try_unlink(Transaction& transaction, const Location& location, Expe
   co_return status;
 }
 
+// Preparing the drop of the link recalls the inode's leases, and blocks lookups until the transaction ends.
+Task<Status> try_unlink_if(Transaction& transaction, const Location& location, const Expectation& expectation,
+                           InodeId inode_id, const InodeCondition& condition) {
+  pb::EntryName name = transaction.get_session().make_entry_name(location);
+  transaction.set_decision_slot(get_entry_slot(name));
+  SHOAL_CO_TRY(co_await hold_ancestors(transaction, expectation));
+  SHOAL_CO_TRY(co_await transaction.prepare(make_drop_link(inode_id)));
+  if (!condition(to_attributes(transaction.get_outcome().attributes()))) co_return ErrorCode::kStaleHandle;
+  co_return co_await transaction.commit(
+      {make_removal(std::move(name), RemoveEntry::PURPOSE_UNLINK, inode_id, expectation)});
+}
+
 Task<Status> try_remove_directory(Transaction& transaction, const Location& location,
                                   Expectation& expectation) {
   Session& session = transaction.get_session();
@@ -138,6 +151,17 @@ void Client::add_hint(InodeId directory_id, const DirectoryEntry& entry) {
 Task<Status> Client::unlink(Location location, CheckedInode checked_inode_id,
                             std::vector<InodeId> ancestor_ids) {
   return remove_name(*session_, std::move(location), checked_inode_id, std::move(ancestor_ids), try_unlink);
+}
+
+Task<Status> Client::unlink_if(Location location, InodeId inode_id, InodeCondition condition,
+                               std::vector<InodeId> ancestor_ids) {
+  SHOAL_CO_TRY(validate_name(location.name));
+  const Expectation expectation{.entry = session_->take_hint(location),
+                                .checked_inode_id = inode_id,
+                                .ancestor_ids = std::move(ancestor_ids)};
+  co_return co_await Transaction::run(*session_, [&](Transaction& transaction) {
+    return try_unlink_if(transaction, location, expectation, inode_id, condition);
+  });
 }
 
 Task<Status> Client::remove_project(Location location, InodeId project_id) {

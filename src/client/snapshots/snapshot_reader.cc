@@ -130,6 +130,17 @@ std::unique_ptr<DirectoryStream> SnapshotReader::open_directory(const Attributes
       router_, directory.is_wide ? kAllSlots : SlotSet({home_slot, home_slot + 1}), request);
 }
 
+Task<Result<InodeSelection>> SnapshotReader::select_inodes(std::vector<InodeId> inode_ids,
+                                                           const pb::InodeFilter& filter,
+                                                           std::optional<SnapshotEpoch> base_epoch) const {
+  pb::SetRequest request = make_request();
+  *request.mutable_read_snapshot()->mutable_batch()->mutable_filter() = filter;
+  if (base_epoch) request.mutable_read_snapshot()->mutable_batch()->set_base_epoch(*base_epoch);
+  InodeSelection selection{.undecided_ids = std::move(inode_ids)};
+  while (!selection.undecided_ids.empty()) SHOAL_CO_TRY(co_await decide_inodes(router_, request, selection));
+  co_return std::move(selection);
+}
+
 Task<Result<SnapshotChunk>> SnapshotReader::read_chunk(const SnapshotInode& file, ChunkRange range) const {
   const InodeId inode_id = file.attributes.inode_id;
   if (file.is_suspect)

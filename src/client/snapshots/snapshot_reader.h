@@ -5,6 +5,7 @@
 #pragma once
 
 #include "client/client.h"
+#include "client/walk/inode_selection.h"
 #include "protocol/chunk_range.h"
 #include "protocol/snapshots.h"
 
@@ -42,6 +43,9 @@ class SnapshotReader {
   Task<Result<SnapshotInode>> get_inode(InodeId inode_id) const;
   Task<Result<SnapshotInode>> look_up(const Attributes& directory, std::string name) const;
   [[nodiscard]] std::unique_ptr<DirectoryStream> open_directory(const Attributes& directory) const;
+  // Leaves no inode undecided. See pb::ReadSnapshot::InodeBatch for `base_epoch`.
+  Task<Result<InodeSelection>> select_inodes(std::vector<InodeId> inode_ids, const pb::InodeFilter& filter,
+                                             std::optional<SnapshotEpoch> base_epoch = {}) const;
   // Requires a range below the file's size.
   Task<Result<SnapshotChunk>> read_chunk(const SnapshotInode& file, ChunkRange range) const;
   // Returns fewer than `length` bytes only at the end of the file.

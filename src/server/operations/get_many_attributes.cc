@@ -1,4 +1,5 @@
-// Returns the attributes of those inodes that can be read without waiting.
+// Returns the attributes of those inodes that can be read without waiting, and match the request's filter.
+#include "protocol/inode_filter.h"
 #include "protocol/protocol_limits.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
@@ -9,7 +10,6 @@
 namespace shoal {
 namespace {
 
-constexpr std::size_t kMaxReplyBytes = 4 * kMiB;
 constexpr std::size_t kMaxBatchedAclSize = 128;
 
 // The attributes of a striped file can take kilobytes. A client asks separately for those that are omitted.
@@ -18,11 +18,15 @@ Status read_many_attributes(SetState& state, const pb::SetRequest& request, pb::
   for (const InodeId inode_id : request.get_many_attributes().inode_ids()) {
     SHOAL_ASSIGN(std::optional<pb::Attributes> attributes,
                  find_settled_attributes(state, inode_id, get_sender_id(request)));
+    if (attributes && !matches_filter(request.get_many_attributes().filter(), *attributes)) {
+      response.add_rejected_inode_ids(inode_id);
+      continue;
+    }
     if (!attributes ||
         attributes->access_acl().size() + attributes->default_acl().size() > kMaxBatchedAclSize)
       continue;
     byte_count += attributes->ByteSizeLong();
-    if (byte_count > kMaxReplyBytes) return {};
+    if (byte_count > kMaxInodeBatchBytes) return {};
     *response.add_many_attributes() = *std::move(attributes);
   }
   return {};

@@ -1,5 +1,6 @@
-// Returns an entry, an inode, a page of entries or a range of a chunk, as they were at the end of an epoch.
+// Returns an entry, inodes, a page of entries or a range of a chunk, as they were at the end of an epoch.
 #include "base/common/safety_rule.h"
+#include "protocol/inode_filter.h"
 #include "server/admission/field_validation.h"
 #include "server/admission/reply_size.h"
 #include "server/service/operation_list.h"
@@ -24,6 +25,7 @@ Status validate_fields(const pb::SetRequest& request, const ValidationContext& /
   SHOAL_TRY(validate_limit("epoch", read.epoch(), get_snapshot_epoch(INT64_MAX)));
   if (read.has_lookup()) SHOAL_TRY(validate_name(read.lookup().name()));
   SHOAL_TRY(validate_chunk_range(read.chunk().offset(), read.chunk().length()));
+  if (read.has_batch()) SHOAL_TRY(validate_items(request, read.batch().inode_ids(), get_slot));
   const SlotSet slots = get_request_slots(request);
   const std::optional<Slot> slot = find_target_slot(read);
   return require(slot ? slots.contains(*slot) : !slots.empty(),
@@ -75,15 +77,39 @@ Task<Status> wait_for_exact_view(SetLeader& leader, LeaderCall& call, const Snap
   }
 }
 
-// Leaves out the leases, whose ids would let a read-only client act for other sessions.
-Status read_inode(SnapshotView& view, InodeId inode_id, pb::SetResponse& response) {
+Result<pb::Inode> get_named_inode(SnapshotView& view, InodeId inode_id) {
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, view.find_inode(inode_id));
   if (!inode) return make_error(ErrorCode::kCorruption, "the snapshot lacks inode {}", inode_id);
+  return *std::move(inode);
+}
+
+// Leaves out the leases, whose ids would let a read-only client act for other sessions.
+Status read_inode(SnapshotView& view, InodeId inode_id, pb::SetResponse& response) {
+  SHOAL_ASSIGN(pb::Inode inode, get_named_inode(view, inode_id));
   pb::Inode& result = *response.mutable_inode();
-  *result.mutable_attributes() = std::move(*inode->mutable_attributes());
-  *result.mutable_extended_attributes() = std::move(*inode->mutable_extended_attributes());
-  result.set_symlink_target(inode->symlink_target());
-  result.set_snapshot_epoch(inode->snapshot_epoch());
+  *result.mutable_attributes() = std::move(*inode.mutable_attributes());
+  *result.mutable_extended_attributes() = std::move(*inode.mutable_extended_attributes());
+  result.set_symlink_target(inode.symlink_target());
+  result.set_snapshot_epoch(inode.snapshot_epoch());
+  return {};
+}
+
+Status read_batch(SnapshotView& view, const pb::ReadSnapshot::InodeBatch& batch, pb::SetResponse& response) {
+  std::size_t byte_count = 0;
+  for (const InodeId inode_id : batch.inode_ids()) {
+    if (byte_count > kMaxInodeBatchBytes) break;
+    SHOAL_ASSIGN(pb::Inode inode, get_named_inode(view, inode_id));
+    pb::Attributes& attributes = *inode.mutable_attributes();
+    const bool is_unchanged_file = batch.has_base_epoch() && inode.snapshot_epoch() <= batch.base_epoch() &&
+                                   !attributes.has_directory() && attributes.link_count() == 1 &&
+                                   !has_unversioned_writes(attributes);
+    if (is_unchanged_file || !matches_filter(batch.filter(), attributes)) {
+      response.add_rejected_inode_ids(inode_id);
+    } else {
+      byte_count += attributes.ByteSizeLong();
+      *response.add_many_attributes() = std::move(attributes);
+    }
+  }
   return {};
 }
 
@@ -106,6 +132,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await wait_for_exact_view(leader, call, view));
   if (read.has_lookup()) co_return look_up_name(state, view, read.lookup(), response);
   if (read.has_inode_id()) co_return read_inode(view, read.inode_id(), response);
+  if (read.has_batch()) co_return read_batch(view, read.batch(), response);
   if (read.has_listing())
     co_return view.list_entries(read.listing(), get_request_slots(call.request),
                                 *response.mutable_listing_page());

@@ -38,6 +38,7 @@ bool is_scan(SetState& state, const pb::SetRequest& request) {
   }
   return request.has_scan_records() || request.has_check_history() ||
          request.read_snapshot().listing().is_wide() ||
+         request.read_snapshot().batch().inode_ids_size() > kMaxSmallRequestInodeCount ||
          request.get_many_attributes().inode_ids_size() > kMaxSmallRequestInodeCount;
 }
 

@@ -79,6 +79,16 @@ Task<> SnapshotView::prefetch_record(std::string key) {
 // A failed read here fails again in the request.
 Task<> SnapshotView::prefetch_records(const pb::ReadSnapshot& read, const SlotSet& slots) {
   if (read.has_inode_id()) co_await prefetch_record(make_inode_key(read.inode_id()));
+  if (read.has_batch()) {
+    std::vector<std::string> keys;
+    for (const InodeId inode_id : read.batch().inode_ids()) keys.push_back(make_inode_key(inode_id));
+    co_await state_.store.prefetch_keys(keys);
+    for (const std::string& key : keys) {
+      const auto inode = get_record<pb::Inode>(state_.store, key);
+      if (inode && (!inode->has_value() || (*inode)->snapshot_epoch() > id_.epoch))
+        co_await prefetch_record(key);
+    }
+  }
   if (read.has_lookup()) {
     const pb::EntryName name = get_entry_name(read.lookup());
     co_await prefetch_record(make_entry_key(name));
