@@ -30,7 +30,7 @@ Status run_admin_action(const AdminOptions& options, const AdminAction& action) 
   AsioEventLoop loop;
   TcpTransport transport(loop, std::move(tls_context));
   AdminClient client(transport, settings.config_servers, options.request_timeout, settings.servers);
-  const AdminContext context{client, settings, options.request_timeout, options.prints_json};
+  const AdminContext context{client, settings, options.request_timeout, options.prints_json, loop};
   Status status = loop.run_until_complete(action(context));
   if (const std::vector<Address>& members = client.get_member_addresses();
       !members.empty() && !std::ranges::is_permutation(members, settings.config_servers)) {

@@ -13,15 +13,10 @@ namespace {
 constexpr std::string_view kExamplesHeading = "Examples:";
 
 template <typename T>
-CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, T& value,
-                               const std::string& description, Result<T> (*parse)(std::string_view),
-                               std::string (*format)(T)) {
-  const auto assign = [name, parse, &value](const std::string& text) {
-    const Result<T> parsed = parse(text);
-    if (!parsed) throw CLI::ValidationError(name, parsed.error().to_string());
-    value = *parsed;
-  };
-  CLI::Option* option = command.add_option_function<std::string>(name, assign, description);
+CLI::Option* add_quantity_option(CLI::App& command, const std::string& name, T& value,
+                                 const std::string& description, Result<T> (*parse)(std::string_view),
+                                 std::string (*format)(T)) {
+  CLI::Option* option = add_parsed_option(command, name, value, description, parse);
   return value == T{} ? option : option->default_str(format(value));
 }
 
@@ -91,12 +86,12 @@ CLI::App& add_command_group(CLI::App& parent, const std::string& name, const std
 
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                              const std::string& description) {
-  return add_parsed_option(command, name, value, description, parse_size, format_size)->type_name("SIZE");
+  return add_quantity_option(command, name, value, description, parse_size, format_size)->type_name("SIZE");
 }
 
 CLI::Option* add_duration_option(CLI::App& command, const std::string& name, Duration& value,
                                  const std::string& description) {
-  return add_parsed_option(command, name, value, description, parse_duration, format_duration)
+  return add_quantity_option(command, name, value, description, parse_duration, format_duration)
       ->type_name("DURATION");
 }
 

@@ -43,6 +43,18 @@ std::string get_examples(const CLI::App& command);
 // and 0.
 void normalize_integer_options(CLI::App& command);
 
+// An error of `parse` is a usage error. `value` is a T, or an optional one.
+template <typename T>
+CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, auto& value,
+                               const std::string& description, Result<T> (*parse)(std::string_view)) {
+  const auto assign = [name, parse, &value](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().to_string());
+    value = *parsed;
+  };
+  return command.add_option_function<std::string>(name, assign, description);
+}
+
 // Values are written as in settings files: "64MiB", "30s". The help shows a nonzero `value` as the default.
 CLI::Option* add_size_option(CLI::App& command, const std::string& name, std::uint64_t& value,
                              const std::string& description);

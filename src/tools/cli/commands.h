@@ -15,6 +15,7 @@ void add_mount_command(CLI::App& parent);
 void add_copy_command(CLI::App& parent);
 void add_remove_command(CLI::App& parent);
 void add_usage_command(CLI::App& parent);
+void add_find_command(CLI::App& parent);
 void add_bench_command(CLI::App& parent);
 
 // Administration.

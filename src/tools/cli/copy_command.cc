@@ -1,8 +1,6 @@
 #include "base/common/escape.h"
-#include "mount/snapshot/snapshot_selection.h"
 #include "tools/cli/commands.h"
-#include "tools/cli/tree/tree_command.h"
-#include "tools/tree/snapshot_source.h"
+#include "tools/cli/tree/snapshot_operand.h"
 #include "tools/tree/volume_endpoints.h"
 
 namespace shoal {
@@ -16,8 +14,7 @@ struct CopyOptions : TreeOptions {
 
   std::string source;
   std::string destination;
-  std::optional<std::string> snapshot_name;
-  std::optional<std::string> snapshot_time;
+  SnapshotOperandOptions snapshot;
   bool resumes = false;
   bool overwrites = false;
 };
@@ -34,16 +31,11 @@ Task<Result<CopyLocation>> resolve_operand(TreeCommand& command, const CopyOptio
   co_return CopyLocation(std::move(location));
 }
 
-// The path need not exist in the live tree, except for a directory that the kernel has to resolve.
-Task<Result<CopyLocation>> resolve_snapshot_operand(TreeCommand& command, const CopyOptions& options) {
-  SHOAL_CO_ASSIGN(const SnapshotSelector selector,
-                  parse_snapshot_selector(options.snapshot_name, options.snapshot_time));
-  SHOAL_CO_ASSIGN(VolumePath path, parse_volume_operand(options.source, options.config_path));
-  const std::string relative_path = path.path;
-  if (!path.mount) path.path = "/";
-  SHOAL_CO_ASSIGN(const tree::VolumeLocation start, co_await command.resolve_path(std::move(path)));
-  SHOAL_CO_ASSIGN(tree::SnapshotLocation location,
-                  co_await tree::resolve_snapshot_path(start, relative_path, selector));
+Task<Result<CopyLocation>> resolve_source(TreeCommand& command, const CopyOptions& options) {
+  if (!options.snapshot.is_selected()) co_return co_await resolve_operand(command, options, options.source);
+  SHOAL_CO_ASSIGN(
+      tree::SnapshotLocation location,
+      co_await resolve_snapshot_operand(command, options.source, options.config_path, options.snapshot));
   co_return CopyLocation(std::move(location));
 }
 
@@ -99,9 +91,7 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
 }
 
 Task<> copy_operand(TreeCommand& command, const CopyOptions& options) {
-  const Result<CopyLocation> source = co_await (options.snapshot_name || options.snapshot_time
-                                                    ? resolve_snapshot_operand(command, options)
-                                                    : resolve_operand(command, options, options.source));
+  const Result<CopyLocation> source = co_await resolve_source(command, options);
   if (!source) co_return command.progress.record_error(options.source, source.error());
   const Result<CopyLocation> destination = co_await resolve_operand(command, options, options.destination);
   if (!destination) co_return command.progress.record_error(options.destination, destination.error());
@@ -147,13 +137,7 @@ void add_copy_command(CLI::App& parent) {
                    "Continue in an existing DESTINATION, and skip matching files");
   command.add_flag("--overwrite", options->overwrites,
                    "As --resume, and replace the files that do not match");
-  command.add_option("--snapshot", options->snapshot_name, "Read SOURCE from this snapshot of its project")
-      ->type_name("NAME");
-  command
-      .add_option("--at", options->snapshot_time,
-                  "Read SOURCE as it was at this time of its project's undo window: 10:41:30, "
-                  "\"2027-01-09 10:41\" or \"15m ago\"")
-      ->type_name("TIME");
+  add_snapshot_options(command, "SOURCE", options->snapshot);
   add_tree_options(command, *options);
 }
 

@@ -27,6 +27,7 @@ void add_commands(CLI::App& application) {
   add_copy_command(application);
   add_remove_command(application);
   add_usage_command(application);
+  add_find_command(application);
   add_bench_command(application);
 
   // Administration.
@@ -60,7 +61,7 @@ void reject_subcommand_terminator(std::span<char*> arguments) {
 // At a "--" after its last positional argument, CLI11 ends a subcommand and gives `unparsed_arguments` to the
 // parent, which would take them as its own options.
 void reject_unparsed_arguments(CLI::App& parent, const std::vector<std::string>& unparsed_arguments) {
-  for (const char* name : {"cp", "rm", "du"}) {
+  for (const char* name : {"cp", "rm", "du", "find"}) {
     parent.get_subcommand(name)->parse_complete_callback([&unparsed_arguments] {
       if (unparsed_arguments.empty()) return;
       throw CLI::ValidationError(unparsed_arguments.back(),

@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "base/common/error.h"
+#include "base/common/result.h"
 
 namespace shoal::tree {
 
@@ -16,6 +16,13 @@ struct Progress {
     if (!is_stopping) report_error(path, error);
     is_stopping |= error.code == ErrorCode::kTimeout || error.code == ErrorCode::kEvicted ||
                    error.code == ErrorCode::kReadOnly;
+  }
+
+  // Fails if there was an error or a signal.
+  [[nodiscard]] Status get_status() const {
+    if (is_stopping) return Error{ErrorCode::kInterrupted, "stopped before the end of the tree"};
+    if (error_count == 0) return {};
+    return make_error(ErrorCode::kIo, "incomplete: error_count={}", error_count);
   }
 
   std::function<void(const std::string& path, const Error&)> report_error;

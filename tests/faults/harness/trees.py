@@ -2,8 +2,13 @@
 import hashlib
 import os
 import stat
+import subprocess
 
 from .files import read_file
+from .processes import SHOAL
+
+DAY = 86400
+ODD_NAMES = ["-n", "#c", ";c", " s ", "line\nbreak", "back\\slash", "*", "[a,b]", ".dot", "é", "\udcff", "n" * 255]
 
 
 def describe_tree(root):
@@ -23,6 +28,26 @@ def describe_tree(root):
                 description.append(first_paths.setdefault(status.st_ino, relative_path))
             descriptions[relative_path] = description
     return descriptions
+
+
+def list_files(root):
+    """Returns the status of each entry that is no directory, by path."""
+    paths = (
+        os.path.join(directory, name)
+        for directory, directory_names, file_names in os.walk(root, onerror=raise_error)
+        for name in directory_names + file_names
+    )
+    return {path: status for path in paths if not stat.S_ISDIR((status := os.lstat(path)).st_mode)}
+
+
+def read_nul_list(*arguments, **options):
+    """Runs a shoal command with --print0, which must succeed."""
+    output = subprocess.run([SHOAL, *arguments, "--print0"], stdout=subprocess.PIPE, check=True, **options).stdout
+    return [os.fsdecode(item) for item in output.split(b"\0")[:-1]]
+
+
+def find_paths(*arguments):
+    return read_nul_list("find", "--quiet", *arguments)
 
 
 def raise_error(error):

@@ -3,6 +3,7 @@
 #include "tools/cli/commands.h"
 #include "tools/cli/output.h"
 #include "tools/cli/projects/project_session.h"
+#include "tools/cli/snapshots/diff_command.h"
 #include "tools/cli/snapshots/policy_options.h"
 
 namespace shoal {
@@ -108,6 +109,8 @@ void add_snapshot_commands(CLI::App& parent) {
       {list_example},
       [options](ProjectSession& session) { return run_list_command(session, options->path); });
   add_project_path(list, options->path)->required();
+
+  add_snapshot_diff_command(group);
 
   CLI::App& remove = add_project_action(
       group, "remove", "Remove a snapshot, and free the space that only it holds",

@@ -143,17 +143,11 @@ std::string TreeCommand::format_progress() const {
   return text;
 }
 
-void TreeCommand::print_json_result(Json result) const {
+Json TreeCommand::make_json_result(Json result) const {
   result["error_count"] = progress.error_count;
   result["complete"] = static_cast<bool>(get_status());
   result["elapsed_seconds"] = std::chrono::duration<double>(loop.now() - start_time_).count();
-  print_json(result);
-}
-
-Status TreeCommand::get_status() const {
-  if (progress.is_stopping) return Error{ErrorCode::kInterrupted, "stopped before the end of the tree"};
-  if (progress.error_count == 0) return {};
-  return make_error(ErrorCode::kIo, "incomplete: error_count={}", progress.error_count);
+  return result;
 }
 
 }  // namespace shoal

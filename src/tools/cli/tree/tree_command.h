@@ -1,4 +1,4 @@
-// What shoal rm, du and cp share: options, connections to volumes, progress reports and signals.
+// What shoal rm, du, cp and find share: options, connections to volumes, progress reports and signals.
 #pragma once
 
 #include <list>
@@ -34,10 +34,10 @@ class TreeCommand {
   void run_task(Task<> task);
   // Returns "12 files, 3 directories, 1.5 MiB in 2s".
   [[nodiscard]] std::string format_progress() const;
-  // Adds the fields that all three commands have.
-  void print_json_result(Json result) const;
-  // Fails if there was an error or a signal.
-  [[nodiscard]] Status get_status() const;
+  // Both add the fields that all of the commands have.
+  [[nodiscard]] Json make_json_result(Json result) const;
+  void print_json_result(Json result) const { print_json(make_json_result(std::move(result))); }
+  [[nodiscard]] Status get_status() const { return progress.get_status(); }
 
   AsioEventLoop loop;
   tree::Progress progress;

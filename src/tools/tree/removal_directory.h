@@ -1,0 +1,44 @@
+// A directory of a walk that removes entries. Nothing is removed from it once it has left the walk's tree.
+#pragma once
+
+#include "base/runtime/semaphore.h"
+#include "tools/tree/volume_location.h"
+
+namespace shoal::tree {
+
+class RemovalDirectory {
+ public:
+  // For the directory that holds the tree's root.
+  explicit RemovalDirectory(const VolumeLocation& root);
+  // `parent` outlives it.
+  RemovalDirectory(RemovalDirectory& parent, std::string name, Attributes attributes);
+
+  [[nodiscard]] InodeId get_id() const { return attributes_.inode_id; }
+  // Fails with kNotFound if the subdirectory no longer has the name of `entry`.
+  Task<Result<Attributes>> resolve_subdirectory(const DirectoryEntry& entry);
+  // Makes a chmod since the last call apply to the removals.
+  Task<Status> refresh_permissions();
+  [[nodiscard]] Status authorize_removals() const;
+
+  // Fails with kNotFound if this directory or an ancestor within the tree has been renamed or removed.
+  // Concurrent calls share a check that starts after all of them.
+  Task<Status> check_ancestry();
+  [[nodiscard]] const Status& get_last_ancestry_status() const { return ancestry_status_; }
+
+  // Fails with kNotFound if this directory has left the tree by then. See Client::unlink_if for `condition`.
+  Task<Status> remove_entry(const DirectoryEntry& entry, InodeCondition condition = {});
+  Task<Status> remove_own_entry() { return parent_->remove_entry(own_entry_); }
+
+ private:
+  const VolumeLocation& root_;
+  std::shared_ptr<Semaphore> lock_permits_;
+  RemovalDirectory* parent_ = nullptr;
+  DirectoryEntry own_entry_;
+  Attributes attributes_;
+  std::uint64_t started_check_count_ = 0;
+  std::uint64_t finished_check_count_ = 0;
+  Notifier check_finished_{root_.client.get_router().get_loop()};
+  Status ancestry_status_;
+};
+
+}  // namespace shoal::tree
