@@ -193,6 +193,7 @@ class LiveVisitor : public SearchVisitor {
   InodeId directory_id_;
 };
 
+// A match had no write lease, and a new one needs a saved write, so buffered writes imply another version.
 // The removal of another link raises the version too.
 bool is_unchanged(const Attributes& match, const Attributes& current) {
   if (current.has_open_writes || current.has_writable_pages) return false;
