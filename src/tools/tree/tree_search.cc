@@ -44,7 +44,8 @@ class SearchVisitor : public DirectoryVisitor {
       : walk_(parent.walk_), path_(parent.get_path(name)), stream_(std::move(stream)) {}
 
   Task<> walk_root(DirectoryEntry root) {
-    Page entries(1, std::move(root));
+    Page entries;
+    entries.push_back(std::move(root));
     const Status status = co_await test_entries(std::move(entries));
     if (!status) co_return walk_.progress.record_error(walk_.root_path, status.error());
     for (DirectoryEntry& entry : pending_entries_)
