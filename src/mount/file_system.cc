@@ -87,11 +87,12 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   if (!flags.may_be_asynchronous) replies_.record_request(context.pid);
   if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
   directory_attributes_.revoke_expired_grants();
-  return {loop_, handle, make_caller(context, flags, options_.squashes_root), flags.is_repeated};
+  return {loop_, handle, make_caller(context, flags, options_.squashes_root), flags.is_repeated,
+          flags.is_own};
 }
 
 bool FileSystem::is_own_request(const Request& request) const {
-  return kernel_.has_running_calls() && KernelCaller::is_own_thread(request.get_thread_id());
+  return kernel_.has_running_calls() && request.is_own();
 }
 
 // For MAP_POPULATE and mlock, the kernel repeats a failed READ without a limit or a delay.

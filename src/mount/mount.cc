@@ -171,6 +171,11 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   co_return status;
 }
 
+Task<> flush_replies_for_recall(LeaseKey /*key*/) {
+  flush_queued_replies();
+  co_return;
+}
+
 Status serve_mount(MountOptions options, const std::function<void()>& report_ready) {
   SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(options.config_path));
   SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
@@ -189,6 +194,8 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
   Client client(transport, {.seed_addresses = settings.servers,
                             .request_timeout = settings.request_timeout,
                             .poll_seed_addresses = [&] { return server_list.poll_servers(); }});
+  // The client releases no lease once a subscription has ended.
+  const RecallHooks::Subscription reply_flush(client.get_recall_hooks(), flush_replies_for_recall);
   SHOAL_TRY(loop.run_until_complete(
       serve_kernel(loop, client, kernel, watchdog, options, squashes_root, report_ready)));
   loop.run_until_complete(client.disconnect(kDisconnectTimeout));

@@ -46,9 +46,7 @@ void WorkerPool::try_start_thread() {
 
 void WorkerPool::run_job(Job job) {
   job.work();
-  loop_.post_from_other_thread([job = std::move(job)]() mutable {
-    if (job.on_complete) job.on_complete();
-  });
+  if (job.on_complete) loop_.post_from_other_thread([job = std::move(job)]() mutable { job.on_complete(); });
 }
 
 void WorkerPool::run_thread(std::list<Thread>::iterator thread) {

@@ -25,7 +25,8 @@ class WorkerPool {
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
   // If the pool has no thread and cannot start one, `work` runs before this returns.
-  void submit(Callback work, Callback on_complete);
+  // Without `on_complete`, the loop is not woken, and `work` is destroyed on the thread that has run it.
+  void submit(Callback work, Callback on_complete = nullptr);
 
  private:
   struct Job {

@@ -16,6 +16,7 @@
 #include <set>
 
 #include "base/runtime/async.h"
+#include "mount/kernel/reply_queue.h"
 #include "mount/procfs/own_thread.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_status.h"
@@ -42,6 +43,7 @@ ApplicationThreads& get_application_threads() {
 // The body is followed by `content`. Its address can be null, which a sanitizer's writev would refuse.
 template <typename Body>
 int write_notification(int device, fuse_notify_code code, Body body, iovec content = {}) {
+  flush_queued_replies();
   fuse_out_header header = {.error = code};
   header.len = sizeof(header) + sizeof(body) + content.iov_len;
   const std::array<iovec, 3> parts{{{&header, sizeof(header)}, {&body, sizeof(body)}, content}};
@@ -139,6 +141,7 @@ KernelCaller::Dependency KernelCaller::get_notification_dependency(std::uint64_t
 
 Task<int> KernelCaller::run_job(std::function<int()> function, bool ends_thread, Dependency dependency,
                                 Callback on_start) {
+  flush_queued_replies();
   const Promise<int> finished(loop_);
   const auto result = std::make_shared<int>();
   ++running_count_;

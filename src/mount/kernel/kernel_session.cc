@@ -3,6 +3,8 @@
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstdlib>
 
@@ -30,10 +32,19 @@ bool is_direct_read(const fuse_in_header* header) {
          (reinterpret_cast<const fuse_read_in*>(header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0;
 }
 
+// True for the frequent requests whose reply only wakes the caller, or fills a buffer that it has pinned. Those
+// of changes are omitted, because their callers hold locks.
+bool is_applied_by_caller(const fuse_in_header* header) {
+  constexpr auto kOpcodes = std::to_array<std::uint32_t>(
+      {FUSE_GETATTR, FUSE_LOOKUP, FUSE_GETXATTR, FUSE_OPEN, FUSE_FLUSH, FUSE_FSYNC, FUSE_OPENDIR, FUSE_READDIR});
+  return std::ranges::find(kOpcodes, header->opcode) != kOpcodes.end() || is_direct_read(header);
+}
+
 }  // namespace
 
 KernelSession::~KernelSession() {
   watch_.reset();
+  reply_queue_.reset();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
   fuse_session_unmount(session_);
@@ -90,6 +101,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const Mou
   SHOAL_CO_TRY(kernel_.attach_device(descriptor, options.mount_point));
   SHOAL_CO_TRY(watchdog_.start_process(descriptor, kernel_.get_mount_point().device));
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
+  reply_queue_.emplace(loop_, descriptor);
   size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](std::string message) {
     if (!watch_) return;
     fuse_buf buffer = {.size = message.size(), .mem = message.data()};
@@ -102,6 +114,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const Mou
 }
 
 void KernelSession::stop_reading() {
+  flush_queued_replies();
   kernel_.cancel_retrievals();
   watchdog_.keep_entries();
   watch_.reset();
@@ -131,28 +144,41 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
 }
 
 void KernelSession::read_requests() {
-  for (int request_index = 0;
-       request_index < kMaxRequestsPerIteration || request_reader_->has_forwarded_request();
-       ++request_index) {
+  for (int request_count = 0;
+       request_count < kMaxRequestsPerIteration || request_reader_->has_forwarded_request();) {
     const int size = fuse_session_receive_buf(session_, &buffer_);
-    if (size == -EAGAIN || size == -EINTR) return;
+    if (size == -EAGAIN || size == -EINTR) {
+      if (reply_queue_->write_next()) continue;
+      break;
+    }
     if (size <= 0) {
       stop_reading();
-      return;
+      break;
     }
-    const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
-    if (header->opcode == FUSE_NOTIFY_REPLY) {
-      watchdog_.record_marker(header->unique);
-      kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
-      continue;
-    }
-    if (file_system_->get_sync_barrier().handle_request(*header)) continue;
-    if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
-    size_reply_guard_->record_request(header);
-    if (is_direct_read(header)) direct_read_ids_.insert(header->unique);
-    request_flags_ = extract_request_flags(buffer_);
-    fuse_session_process_buf(session_, &buffer_);
+    if (++request_count == 2) reply_queue_->begin_batch();
+    handle_request();
   }
+  reply_queue_->end_batch();
+}
+
+void KernelSession::handle_request() {
+  const auto* header = static_cast<const fuse_in_header*>(buffer_.mem);
+  if (header->opcode == FUSE_NOTIFY_REPLY) {
+    watchdog_.record_marker(header->unique);
+    kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
+    return;
+  }
+  if (file_system_->get_sync_barrier().handle_request(*header)) return;
+  if (timer_ != nullptr) timer_->record_request(header->unique, header->opcode, loop_.now());
+  size_reply_guard_->record_request(header);
+  const auto thread_id = static_cast<pid_t>(header->pid);
+  const bool is_own = kernel_.has_running_calls() && KernelCaller::is_own_thread(thread_id);
+  // An own thread that sleeps is taken to be blocked.
+  const PendingRequest request{thread_id, is_direct_read(header), !is_own && is_applied_by_caller(header)};
+  if (request.is_direct_read || request.may_queue_reply) pending_requests_[header->unique] = request;
+  request_flags_ = extract_request_flags(buffer_);
+  request_flags_.is_own = is_own;
+  fuse_session_process_buf(session_, &buffer_);
 }
 
 ssize_t KernelSession::write_reply(std::span<iovec> parts) {
@@ -164,9 +190,12 @@ ssize_t KernelSession::write_reply(std::span<iovec> parts) {
   const auto* header = static_cast<const fuse_out_header*>(parts[0].iov_base);
   if (timer_ != nullptr) timer_->record_reply(header->unique, -header->error, loop_.now());
   request_reader_->record_reply(header->unique);
+  const auto entry = pending_requests_.extract(header->unique);
+  const PendingRequest request = entry ? entry.mapped() : PendingRequest();
   if (const std::optional<ssize_t> size = size_reply_guard_->try_write_reply(parts)) return *size;
-  if (direct_read_ids_.erase(header->unique) != 0 && file_system_->has_mapped_files())
+  if (request.is_direct_read && file_system_->has_mapped_files())
     return write_blocking_reply(kernel_, fuse_session_fd(session_), parts);
+  if (request.may_queue_reply && reply_queue_->try_push(request.thread_id, parts)) return header->len;
   return ::writev(fuse_session_fd(session_), parts.data(), static_cast<int>(parts.size()));
 }
 

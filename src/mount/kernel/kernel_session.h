@@ -3,7 +3,7 @@
 // Lifetime: destroy the FileSystem first, because its unfinished operations reply when they are cancelled.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <filesystem>
 #include <memory>
@@ -15,6 +15,7 @@
 #include "base/runtime/asio_event_loop.h"
 #include "mount/file_system.h"
 #include "mount/kernel/libfuse.h"
+#include "mount/kernel/reply_queue.h"
 #include "mount/kernel/request_timer.h"
 #include "mount/mount_options.h"
 #include "mount/watchdog/shared_requests.h"
@@ -45,6 +46,13 @@ class KernelSession {
   void configure_connection(fuse_conn_info& connection);
 
  private:
+  // A request whose reply is not simply written.
+  struct PendingRequest {
+    pid_t thread_id = 0;
+    bool is_direct_read = false;
+    bool may_queue_reply = false;
+  };
+
   // `options` are those of mount.fuse3(8).
   Status mount_session(const std::filesystem::path& mount_point, const std::vector<std::string>& options);
   // Leaves no session after a failure.
@@ -52,6 +60,7 @@ class KernelSession {
   // Uses the type fuseblk if only that receives SYNCFS, and otherwise the type fuse.
   Status mount_preferred_type(const MountOptions& options);
   void read_requests();
+  void handle_request();
   ssize_t write_reply(std::span<iovec> parts);
 
   AsioEventLoop& loop_;
@@ -66,7 +75,8 @@ class KernelSession {
   std::unique_ptr<DescriptorWatch> watch_;
   std::optional<RequestReader> request_reader_;
   std::optional<SizeReplyGuard> size_reply_guard_;
-  absl::flat_hash_set<std::uint64_t> direct_read_ids_;  // The unanswered ones.
+  std::optional<ReplyQueue> reply_queue_;
+  absl::flat_hash_map<std::uint64_t, PendingRequest> pending_requests_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;
   Promise<Status> initialized_;

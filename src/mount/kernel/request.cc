@@ -12,10 +12,11 @@ constexpr Duration kFatalSignalPollInterval = 100ms;
 
 }  // namespace
 
-Request::Request(EventLoop& loop, fuse_req_t handle, Caller caller, bool is_repeated)
+Request::Request(EventLoop& loop, fuse_req_t handle, Caller caller, bool is_repeated, bool is_own)
     : handle_(handle),
       thread_{fuse_req_ctx(handle)->pid, fuse_req_ctx(handle)->uid},
       caller_(std::move(caller)),
+      is_own_(is_own),
       is_repeated_(is_repeated),
       interrupt_timer_(loop) {}
 

@@ -13,7 +13,7 @@ namespace shoal {
 
 class Request {
  public:
-  Request(EventLoop& loop, fuse_req_t handle, Caller caller, bool is_repeated);
+  Request(EventLoop& loop, fuse_req_t handle, Caller caller, bool is_repeated, bool is_own = false);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
   // Replies ENOTCONN if the mount ends before the operation.
@@ -22,6 +22,8 @@ class Request {
   [[nodiscard]] const Caller& get_caller() const { return caller_; }
   [[nodiscard]] pid_t get_thread_id() const { return thread_.thread_id; }
   [[nodiscard]] CallingThread get_thread() const { return thread_; }
+  // True for a request of a KernelCaller. It must wait for nothing that waits for that caller.
+  [[nodiscard]] bool is_own() const { return is_own_; }
   // True if its change has taken effect, and only the reply was withheld; see size_reply_guard.h.
   [[nodiscard]] bool is_repeated() const { return is_repeated_; }
 
@@ -47,6 +49,7 @@ class Request {
   fuse_req_t handle_;
   CallingThread thread_;
   Caller caller_;
+  bool is_own_;
   bool is_repeated_;
   Timer interrupt_timer_;
 };

@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "mount/kernel/reply_queue.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
 
 std::string_view ThreadFileReader::read_prefix(pid_t thread_id) {
   if (!is_visible_in_proc(thread_id)) return {};
+  flush_queued_replies(thread_id);
   FileDescriptor& file = descriptors_[thread_id];
   const auto read_file = [&] { return file ? ::pread(file.get(), buffer_.data(), buffer_.size(), 0) : -1; };
   ssize_t size = read_file();

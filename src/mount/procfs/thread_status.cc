@@ -16,6 +16,7 @@
 #include <sstream>
 #include <string>
 
+#include "mount/kernel/reply_queue.h"
 #include "mount/procfs/system_call.h"
 #include "mount/procfs/thread_file_reader.h"
 
@@ -57,6 +58,7 @@ bool is_visible_in_proc(pid_t thread_id) {
 }
 
 std::string make_thread_file_path(pid_t thread_id, std::string_view file_name) {
+  flush_queued_replies(thread_id);
   return is_visible_in_proc(thread_id) ? fmt::format("/proc/{0}/task/{0}/{1}", thread_id, file_name) : "";
 }
 
