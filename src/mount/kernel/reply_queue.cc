@@ -1,7 +1,6 @@
 #include "mount/kernel/reply_queue.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/common/check.h"
 #include "base/runtime/monotonic_clock.h"
