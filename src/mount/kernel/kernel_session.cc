@@ -32,11 +32,12 @@ bool is_direct_read(const fuse_in_header* header) {
          (reinterpret_cast<const fuse_read_in*>(header + 1)->read_flags & FUSE_READ_LOCKOWNER) != 0;
 }
 
-// True for the frequent requests whose reply only wakes the caller, or fills a buffer that it has pinned. Those
-// of changes are omitted, because their callers hold locks.
+// True for the frequent requests whose reply only wakes the caller, or fills a buffer that it has pinned.
+// Those of changes are omitted, because their callers hold locks.
 bool is_applied_by_caller(const fuse_in_header* header) {
-  constexpr auto kOpcodes = std::to_array<std::uint32_t>(
-      {FUSE_GETATTR, FUSE_LOOKUP, FUSE_GETXATTR, FUSE_OPEN, FUSE_FLUSH, FUSE_FSYNC, FUSE_OPENDIR, FUSE_READDIR});
+  constexpr auto kOpcodes =
+      std::to_array<std::uint32_t>({FUSE_GETATTR, FUSE_LOOKUP, FUSE_GETXATTR, FUSE_OPEN, FUSE_FLUSH,
+                                    FUSE_FSYNC, FUSE_OPENDIR, FUSE_READDIR});
   return std::ranges::find(kOpcodes, header->opcode) != kOpcodes.end() || is_direct_read(header);
 }
 
@@ -44,6 +45,7 @@ bool is_applied_by_caller(const fuse_in_header* header) {
 
 KernelSession::~KernelSession() {
   watch_.reset();
+  batch_timer_.cancel();
   reply_queue_.reset();
   std::free(buffer_.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
   if (session_ == nullptr) return;
@@ -114,7 +116,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const Mou
 }
 
 void KernelSession::stop_reading() {
-  flush_queued_replies();
+  if (reply_queue_) reply_queue_->end_batch();
   kernel_.cancel_retrievals();
   watchdog_.keep_entries();
   watch_.reset();
@@ -149,16 +151,14 @@ void KernelSession::read_requests() {
     const int size = fuse_session_receive_buf(session_, &buffer_);
     if (size == -EAGAIN || size == -EINTR) {
       if (reply_queue_->write_next()) continue;
-      break;
+      return reply_queue_->end_batch();
     }
-    if (size <= 0) {
-      stop_reading();
-      break;
-    }
+    if (size <= 0) return stop_reading();
     if (++request_count == 2) reply_queue_->begin_batch();
     handle_request();
   }
-  reply_queue_->end_batch();
+  // More requests are probably waiting. If so, the next iteration restarts the timer before it fires.
+  batch_timer_.start(0s, [this] { reply_queue_->end_batch(); });
 }
 
 void KernelSession::handle_request() {

@@ -76,6 +76,7 @@ class KernelSession {
   std::optional<RequestReader> request_reader_;
   std::optional<SizeReplyGuard> size_reply_guard_;
   std::optional<ReplyQueue> reply_queue_;
+  Timer batch_timer_{loop_};
   absl::flat_hash_map<std::uint64_t, PendingRequest> pending_requests_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;

@@ -8,16 +8,12 @@
 namespace shoal {
 namespace {
 
-long get_setting(const char* name, long value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::atol(text) : value;
-}
-
-const std::size_t kMaxWriterCount = get_setting("RQ_WRITERS", 3);
+constexpr std::size_t kMaxWriterCount = 3;
 // Waking a writer costs as much as writing one reply, so each needs this many.
-const std::uint64_t kRepliesPerWriter = get_setting("RQ_REPLIES", 3);
-const Duration kSpinDuration = get_setting("RQ_SPIN", 30) * 1us;
-const bool kAlwaysSpins = get_setting("RQ_ALWAYS", 0) != 0;
+constexpr std::uint64_t kRepliesPerWriter = 3;
+// About the cost of a sleep and a wakeup. Only a lone writer spins, and only while the machine has spare
+// cores.
+constexpr Duration kSpinDuration = 30us;
 // Copying a larger reply costs the loop more than its caller's wakeup.
 constexpr std::size_t kMaxReplySize = 65 * kKiB;
 
@@ -39,7 +35,7 @@ ReplyQueue::~ReplyQueue() {
 }
 
 bool ReplyQueue::try_push(pid_t thread_id, std::span<const iovec> parts) {
-  if (kMaxWriterCount == 0 || (!is_batching_ && writer_count_ == 0)) return false;
+  if (!is_batching_ && writer_count_ == 0) return false;
   Slot& slot = slots_[pushed_count_ % kSlotCount];
   std::size_t size = 0;
   for (const iovec& part : parts) size += part.iov_len;
@@ -62,10 +58,11 @@ void ReplyQueue::end_batch() {
 
 void ReplyQueue::start_writer_if_needed() {
   const std::size_t writer_count = writer_count_;
-  if (writer_count >= kMaxWriterCount || pushed_count_ - taken_count_ < (writer_count + 1) * kRepliesPerWriter)
+  if (writer_count >= kMaxWriterCount ||
+      pushed_count_ - taken_count_ < (writer_count + 1) * kRepliesPerWriter)
     return;
   ++writer_count_;
-  writers_.submit([this, may_spin = kAlwaysSpins || machine_load_.has_spare_core(loop_.now())] { run_writer(may_spin); });
+  writers_.submit([this, may_spin = machine_load_.has_spare_core(loop_.now())] { run_writer(may_spin); });
 }
 
 bool ReplyQueue::write_next() {
