@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/runtime/monotonic_clock.h"
 #include "mount/dentries/cache_timeout.h"
 #include "mount/kernel/node_paths.h"
 
@@ -15,8 +16,11 @@ namespace {
 //
 // A fill costs about as much as this many LOOKUPs.
 constexpr std::uint32_t kMinWalkCount = 16;
+// A directory with this many shares the fill of a descendant, and adds its count.
+constexpr std::uint32_t kMinSharedWalkCount = 4;
+constexpr Duration kMinLeaseRetryDelay = 2ms;
 constexpr Duration kMinTimeout = 100ms;
-constexpr std::size_t kMaxFillCount = 8;
+constexpr std::size_t kMaxFillCount = 16;
 // Each GETATTR of the parent compares this many leases at most.
 constexpr std::size_t kMaxEntriesPerDirectory = 64;
 // The request that waits for a fill may hold a lock that the fill needs.
@@ -52,7 +56,7 @@ void erase_matches(Index& index, const typename Index::key_type& key, const auto
 }  // namespace
 
 bool DentryCache::may_be_cached(const Entry& entry) const {
-  return !entry.is_removed && loop_.now() < *entry.end_time;
+  return !entry.is_removed && loop_.now() < entry.get_end_time();
 }
 
 NameLease DentryCache::find_lease(const NodeLocation& location, NodeId node_id) const {
@@ -80,8 +84,13 @@ bool DentryCache::can_cache(NodeId node_id) {
   return !moving_replies_.contains(node_id);
 }
 
-bool DentryCache::count_walk(NodeId node_id, pid_t thread_id) {
-  if (!kernel_.can_expire_entries()) return false;
+Duration DentryCache::compute_timeout(NodeId node_id) const {
+  return compute_cache_timeout(find_lease(nodes_.get_location(node_id), node_id).get_expiry_time(),
+                               loop_.now());
+}
+
+std::vector<NodeId> DentryCache::count_walk(NodeId node_id, pid_t thread_id) {
+  if (!kernel_.can_expire_entries() || is_fill_thread(thread_id)) return {};
   const MonotonicTime now = loop_.now();
   Usage& usage = usage_[node_id];
   if (now >= usage.period_end) {
@@ -90,58 +99,80 @@ bool DentryCache::count_walk(NodeId node_id, pid_t thread_id) {
   }
   // At the minimum rate, the first walk follows the end of a timeout within this interval.
   const auto has_just_ended = [&](const EntryPointer& entry) {
-    return now - kMaxCacheTimeout / kMinWalkCount < *entry->end_time &&
-           now + get_timeout_rounding() >= *entry->end_time;
+    return now - kMaxCacheTimeout / kMinWalkCount < entry->get_end_time() &&
+           now + get_timeout_rounding() >= entry->get_end_time();
   };
-  if (has_match(entries_by_node_, node_id, has_just_ended)) usage.walk_count += kMinWalkCount / 2;
-  if (++usage.walk_count < kMinWalkCount || now < usage.next_fill_time || fills_.contains(node_id) ||
-      fills_.size() >= kMaxFillCount || is_fill_thread(thread_id) || !can_cache(node_id))
-    return false;
-  const NodeLocation location = nodes_.get_location(node_id);
-  if (compute_cache_timeout(find_lease(location, node_id).get_expiry_time(), now) >= kMinTimeout) {
-    usage.walk_count = 0;
-    return true;
-  }
-  if (now >= usage.next_lease_request_time) {
-    usage.next_lease_request_time = now + 2 * kMinTimeout;
+  if (has_match(entries_by_node_, node_id, has_just_ended)) usage.walk_count += kMinSharedWalkCount / 2;
+  if (++usage.walk_count < kMinSharedWalkCount || now < usage.next_fill_time || fills_.contains(node_id) ||
+      fills_.size() >= kMaxFillCount || !can_cache(node_id))
+    return {};
+  if (compute_timeout(node_id) < kMinTimeout) {
+    if (usage.walk_count < kMinWalkCount || now < usage.next_lease_request_time) return {};
+    // A server refuses the first requests, until it has logged that the directory has leases.
+    usage.lease_retry_delay = std::clamp(2 * usage.lease_retry_delay, kMinLeaseRetryDelay, 2 * kMinTimeout);
+    usage.next_lease_request_time = now + usage.lease_retry_delay;
+    const NodeLocation location = nodes_.get_location(node_id);
     tasks_.spawn(client_.request_name_lease({nodes_.get_inode_id(location.parent), location.name},
                                             nodes_.get_inode_id(node_id)));
+    return {};
   }
-  return false;
+  usage.lease_retry_delay = 0s;
+  std::uint32_t walk_count = 0;
+  std::vector<NodeId> node_ids = nodes_.list_path_nodes(node_id);
+  std::erase_if(node_ids, [&](NodeId path_node_id) {
+    const Usage* found = usage_.find(path_node_id);
+    if (found == nullptr || found->walk_count < kMinSharedWalkCount || now >= found->period_end ||
+        now < found->next_fill_time || fills_.contains(path_node_id) || !can_cache(path_node_id) ||
+        compute_timeout(path_node_id) < kMinTimeout)
+      return true;
+    walk_count += found->walk_count;
+    return false;
+  });
+  if (walk_count < kMinWalkCount) return {};
+  for (const NodeId filled_id : node_ids) usage_[filled_id].walk_count = 0;
+  return node_ids;
 }
 
-Task<> DentryCache::fill_entry(NodeId node_id) {
-  tasks_.spawn(run_fill(node_id));
+Task<> DentryCache::fill_entries(std::vector<NodeId> node_ids) {
+  const NodeId node_id = node_ids.front();
+  tasks_.spawn(run_fill(std::move(node_ids)));
   const MonotonicTime deadline = loop_.now() + kFillTimeout;
   while (fills_.contains(node_id) && loop_.now() < deadline)
     co_await changed_.wait_for(deadline - loop_.now());
 }
 
-Task<> DentryCache::run_fill(NodeId node_id) {
-  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_id);
+Task<> DentryCache::run_fill(std::vector<NodeId> node_ids) {
+  const std::optional<std::vector<std::string>> names = nodes_.find_path(node_ids.front());
   if (!names) co_return;
-  Fill& started = fills_[node_id];
-  started.parent = nodes_.get_location(node_id).parent;
-  started.is_contended = has_match(entries_by_node_, node_id, [this](const EntryPointer& entry) {
-    return loop_.now() + get_timeout_rounding() < *entry->end_time;
-  });
-  if (started.is_contended) attributes_.revoke_node(started.parent);
+  const auto thread_id = std::make_shared<std::atomic<pid_t>>();
+  std::vector<std::shared_ptr<Timeout>> timeouts(names->size());
+  for (const NodeId node_id : node_ids) {
+    Fill& fill = fills_[node_id] = {.parent = nodes_.get_location(node_id).parent, .thread_id = thread_id};
+    fill.is_contended = has_match(entries_by_node_, node_id, [this](const EntryPointer& entry) {
+      return loop_.now() + get_timeout_rounding() < entry->get_end_time();
+    });
+    if (fill.is_contended) attributes_.revoke_node(fill.parent);
+    timeouts[nodes_.list_path_nodes(node_id).size() - 1] = fill.timeout;
+  }
   // Unlike open_names, it makes no copy of the mount, whose removal waits for an RCU grace period.
-  const std::function<int()> walk_path = [mount_point = kernel_.get_mount_point(), names = *names,
-                                          thread_id = started.thread_id] {
+  const std::function<int()> walk_path = [mount_point = kernel_.get_mount_point(), names = *names, thread_id,
+                                          timeouts] {
     *thread_id = ::gettid();
     FileDescriptor directory = open_mount_root(mount_point);
-    for (const std::string& name : names) {
-      if (directory) directory = open_name(directory, name);
+    for (std::size_t index = 0; index < names.size(); ++index) {
+      if (directory) directory = open_name(directory, names[index]);
+      // The next call can wait for a lock whose holder waits for the end of this timeout.
+      if (const std::shared_ptr<Timeout>& timeout = timeouts[index])
+        timeout->end_time = read_monotonic_clock() + timeout->duration.load() + get_timeout_rounding();
     }
     *thread_id = 0;
     return 0;
   };
   const MonotonicTime start_time = loop_.now();
   co_await kernel_.call_as_application(walk_path);
-  const Fill fill = std::move(fills_.extract(node_id).mapped());
-  *fill.end_time = loop_.now() + fill.timeout + get_timeout_rounding();
-  if (fill.timeout == 0s) {
+  for (const NodeId node_id : node_ids) {
+    const Fill fill = std::move(fills_.extract(node_id).mapped());
+    if (fill.timeout->duration.load() != 0s) continue;
     usage_[node_id].next_fill_time = loop_.now() + kCooldown;
     if (loop_.now() - start_time >= kFillRequestTimeout)
       cooldown_end_times_[fill.parent] = loop_.now() + kCooldown;
@@ -152,6 +183,7 @@ Task<> DentryCache::run_fill(NodeId node_id) {
 Duration DentryCache::grant_timeout(const NodeLocation& location, NodeId node_id, pid_t thread_id) {
   const auto fill = fills_.find(node_id);
   if (fill == fills_.end() || thread_id == 0 || *fill->second.thread_id != thread_id ||
+      fill->second.timeout->end_time.load() != MonotonicTime::max() ||
       nodes_.get_location(node_id) != location || !can_cache(node_id))
     return 0s;
   // The reply's attributes can be older than the lease.
@@ -160,12 +192,12 @@ Duration DentryCache::grant_timeout(const NodeLocation& location, NodeId node_id
   if (timeout == 0s ||
       nodes_.find_state(node_id)->sent_permissions != PermissionBits{lease.mode, lease.uid, lease.gid})
     return 0s;
-  fill->second.timeout = std::max(fill->second.timeout, timeout);
+  fill->second.timeout->duration = std::max(fill->second.timeout->duration.load(), timeout);
   // The new entry stands for the calls that have used these.
   for (const EntryPointer& entry : copy_list(entries_by_node_, node_id)) {
     if (entry->location == location && !may_be_cached(*entry)) remove_entry(entry);
   }
-  add_entry({.location = location, .node_id = node_id, .lease = lease, .end_time = fill->second.end_time});
+  add_entry({.location = location, .node_id = node_id, .lease = lease, .timeout = fill->second.timeout});
   return timeout;
 }
 
@@ -197,7 +229,7 @@ DentryCache::EntryPointer DentryCache::find_unverified_entry(NodeId directory) {
   const auto entries = cached_entries_by_parent_.find(directory);
   if (entries == cached_entries_by_parent_.end()) return nullptr;
   const MonotonicTime now = loop_.now();
-  std::erase_if(entries->second, [&](const EntryPointer& entry) { return now >= *entry->end_time; });
+  std::erase_if(entries->second, [&](const EntryPointer& entry) { return now >= entry->get_end_time(); });
   const NodeState* node = nodes_.find_state(directory);
   for (const EntryPointer& entry : entries->second) {
     if (node != nullptr && node->has_invisible_caller) return entry;
@@ -234,7 +266,7 @@ Task<> DentryCache::yield_to_fills(NodeId directory, pid_t thread_id) {
 
 bool DentryCache::are_entries_covered(NodeId directory) const {
   const auto outlasts_lease = [this](const EntryPointer& entry) {
-    return may_be_cached(*entry) && *entry->end_time > entry->lease.get_expiry_time();
+    return may_be_cached(*entry) && entry->get_end_time() > entry->lease.get_expiry_time();
   };
   return !has_match(cached_entries_by_parent_, directory, outlasts_lease) &&
          std::ranges::none_of(fills_, [&](const auto& item) { return item.second.parent == directory; });
@@ -262,7 +294,7 @@ void DentryCache::record_rename(const NodeLocation& source, const NodeLocation& 
   if (nodes_.find_directory(source)) cooldown_end_times_[source.parent] = loop_.now() + kCooldown;
   for (const EntryPointer& entry : copy_list(entries_by_location_, source)) {
     if (may_be_cached(*entry))
-      add_entry({.location = destination, .node_id = entry->node_id, .end_time = entry->end_time});
+      add_entry({.location = destination, .node_id = entry->node_id, .timeout = entry->timeout});
   }
 }
 
@@ -276,7 +308,7 @@ Task<bool> DentryCache::prepare_move(NodeId node_id, NodeLocation location, pid_
   bool may_be_source = false;
   const EntryList entries = copy_list(entries_by_node_, node_id);
   for (const EntryPointer& entry : entries) {
-    if (entry->location == location || reply_time >= *entry->end_time) continue;
+    if (entry->location == location || reply_time >= entry->get_end_time()) continue;
     const MonotonicTime deadline = loop_.now() + kNotificationTimeout;
     tasks_.spawn(notify_kernel(entry));
     co_await expire_entry(entry);
@@ -288,7 +320,7 @@ Task<bool> DentryCache::prepare_move(NodeId node_id, NodeLocation location, pid_
 
 Task<> DentryCache::notify_kernel(EntryPointer entry) {
   // A fill that has not returned could start its timeout afterwards.
-  if (*entry->end_time == MonotonicTime::max() || std::exchange(entry->is_notifying, true)) co_return;
+  if (entry->get_end_time() == MonotonicTime::max() || std::exchange(entry->is_notifying, true)) co_return;
   const int error_number = co_await kernel_.expire_entry(entry->location.parent, entry->location.name);
   if (error_number != 0 && error_number != ENOENT) co_return;
   entry->is_removed = true;
@@ -301,7 +333,8 @@ Task<> DentryCache::expire_entry(EntryPointer entry) {
   const MonotonicTime start_time = loop_.now();
   while (may_be_cached(*entry)) {
     tasks_.spawn(notify_kernel(entry));
-    co_await changed_.wait_for(std::clamp<Duration>(*entry->end_time - loop_.now(), 0s, kMaxCacheTimeout));
+    co_await changed_.wait_for(
+        std::clamp<Duration>(entry->get_end_time() - loop_.now(), 0s, kMaxCacheTimeout));
   }
   if (loop_.now() - start_time >= kNotificationTimeout)
     cooldown_end_times_[entry->location.parent] = loop_.now() + kCooldown;

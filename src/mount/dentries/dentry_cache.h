@@ -2,7 +2,7 @@
 //
 // The kernel checks a directory's permissions before it uses any dentry in it, and that check sends a
 // GETATTR. It starts a timeout when the caller resumes, which can be arbitrarily late. So only the LOOKUP of
-// a thread of this process, a *fill*, gets a timeout: that thread's return proves when the timeout ends.
+// a thread of this process, a *fill*, gets a timeout: the return of its call proves when the timeout ends.
 //
 // Invariants:
 // - A directory's GETATTR is answered only after each cached dentry in it has been leased since the request
@@ -39,10 +39,11 @@ class DentryCache {
         replies_(replies),
         attributes_(attributes) {}
 
-  // Counts a walk that has sent a LOOKUP for the directory. Returns true if fill_entry should follow.
-  bool count_walk(NodeId node_id, pid_t thread_id);
+  // Counts a walk that has sent a LOOKUP for the directory. Returns the directories of its path that
+  // fill_entries should now cache, deepest first.
+  std::vector<NodeId> count_walk(NodeId node_id, pid_t thread_id);
   // The caller's request waits for it, so that no fill keeps the mount busy after the last system call.
-  Task<> fill_entry(NodeId node_id);
+  Task<> fill_entries(std::vector<NodeId> node_ids);
   [[nodiscard]] bool is_fill_thread(pid_t thread_id) const;
   // Returns the entry timeout for a LOOKUP reply, which must follow without a suspension.
   Duration grant_timeout(const NodeLocation& location, NodeId node_id, pid_t thread_id);
@@ -70,11 +71,20 @@ class DentryCache {
   Task<> expire_all_entries();
 
  private:
+  // Shared with the thread of a fill.
+  struct Timeout {
+    std::atomic<Duration> duration{};
+    // The maximum until the call that has received the timeout returns.
+    std::atomic<MonotonicTime> end_time = MonotonicTime::max();
+  };
+
   struct Entry {
+    [[nodiscard]] MonotonicTime get_end_time() const { return timeout->end_time; }
+
     NodeLocation location;
     NodeId node_id = 0;
     NameLease lease;
-    std::shared_ptr<MonotonicTime> end_time;  // Of the timeout. It is the maximum until the fill returns.
+    std::shared_ptr<Timeout> timeout;
     bool is_notifying = false;
     // A notification has ended the timeout under the parent's lock, which no rename has held since before.
     bool is_removed = false;
@@ -82,11 +92,11 @@ class DentryCache {
   using EntryPointer = std::shared_ptr<Entry>;
   using EntryList = std::vector<EntryPointer>;
 
+  // Of one directory. Those of a path share a thread.
   struct Fill {
     NodeId parent = 0;
-    std::shared_ptr<std::atomic<pid_t>> thread_id = std::make_shared<std::atomic<pid_t>>();
-    std::shared_ptr<MonotonicTime> end_time = std::make_shared<MonotonicTime>(MonotonicTime::max());
-    Duration timeout{};
+    std::shared_ptr<std::atomic<pid_t>> thread_id;
+    std::shared_ptr<Timeout> timeout = std::make_shared<Timeout>();
     // A concurrent LOOKUP reply has overwritten the previous timeout, so other walks pause in the parent.
     bool is_contended = false;
     MonotonicTime pause_end_time;
@@ -96,17 +106,20 @@ class DentryCache {
     MonotonicTime period_end;
     std::uint32_t walk_count = 0;  // In that period.
     MonotonicTime next_lease_request_time;
+    Duration lease_retry_delay{};
     MonotonicTime next_fill_time;
   };
 
   [[nodiscard]] bool may_be_cached(const Entry& entry) const;
   [[nodiscard]] NameLease find_lease(const NodeLocation& location, NodeId node_id) const;
   bool can_cache(NodeId node_id);
+  // Returns the entry timeout that the leases permit now.
+  [[nodiscard]] Duration compute_timeout(NodeId node_id) const;
   void add_entry(Entry entry);
   void remove_entry(const EntryPointer& entry);
   // Returns null if every cached dentry in `directory` is leased.
   EntryPointer find_unverified_entry(NodeId directory);
-  Task<> run_fill(NodeId node_id);
+  Task<> run_fill(std::vector<NodeId> node_ids);
   Task<> yield_to_fills(NodeId directory, pid_t thread_id);
   Task<> notify_kernel(EntryPointer entry);
   Task<> expire_entry(EntryPointer entry);
