@@ -13,8 +13,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <csignal>
-#include <mutex>
-#include <thread>
 #include <random>
 #include <system_error>
 #include <vector>
@@ -180,21 +178,6 @@ class AsioEventLoop::Implementation {
     }
   }
 
-  std::mutex state_mutex;
-  std::vector<std::jthread> threads;
-  std::function<bool()> has_output;
-  std::function<void()> write_output;
-  bool is_shared = false;
-
-  void run_turn(std::unique_lock<std::mutex>& lock) {
-    run_iteration();
-    if (!is_shared) return;
-    if (!has_output()) return write_output();
-    lock.unlock();
-    write_output();
-    lock.lock();
-  }
-
   EventQueues queues;
   TimerQueue timers;
   std::shared_ptr<spdlog::logger> logger;
@@ -287,26 +270,8 @@ void AsioEventLoop::run() {
 }
 
 void AsioEventLoop::run_until(const bool& is_finished) {
-  std::unique_lock lock(implementation_->state_mutex);
-  while (!is_finished) implementation_->run_turn(lock);
-  lock.unlock();
-  implementation_->threads.clear();
+  while (!is_finished) implementation_->run_iteration();
 }
-
-void AsioEventLoop::share_between_threads(int thread_count, std::function<bool()> has_output,
-                                          std::function<void()> write_output) {
-  implementation_->has_output = std::move(has_output);
-  implementation_->write_output = std::move(write_output);
-  implementation_->is_shared = true;
-  for (int index = 1; index < thread_count; ++index) {
-    implementation_->threads.emplace_back([state = implementation_.get()] {
-      std::unique_lock lock(state->state_mutex);
-      while (state->is_shared) state->run_turn(lock);
-    });
-  }
-}
-
-void AsioEventLoop::stop_sharing() { implementation_->is_shared = false; }
 
 void AsioEventLoop::stop() {
   post_from_other_thread([this] { implementation_->is_stop_requested = true; });

@@ -52,11 +52,6 @@ class AsioEventLoop final : public EventLoop {
   // Runs `callback` on the loop for each SIGTERM and SIGINT, in place of the default action.
   void set_termination_handler(Callback callback);
 
-  // Prototype: `thread_count` threads take turns to run iterations under one mutex. A thread releases it to call
-  // `write_output` once `has_output` is true.
-  void share_between_threads(int thread_count, std::function<bool()> has_output, std::function<void()> write_output);
-  void stop_sharing();
-
   void set_spin_options(SpinOptions options);
   // Call with 1 when a disk write starts and with -1 when it ends. The loop spins longer in between.
   void add_expected_completions(int count);

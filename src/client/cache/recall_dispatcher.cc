@@ -11,7 +11,7 @@ using HandlerMap = absl::flat_hash_map<std::uint64_t, RecallSubscription::Recall
 
 // A Transport and its sessions belong to one thread.
 absl::node_hash_map<Transport*, HandlerMap>& get_handlers_by_transport() {
-  static absl::node_hash_map<Transport*, HandlerMap> handlers;
+  thread_local absl::node_hash_map<Transport*, HandlerMap> handlers;
   return handlers;
 }
 

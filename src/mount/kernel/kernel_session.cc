@@ -116,8 +116,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const Mou
 }
 
 void KernelSession::stop_reading() {
-  loop_.stop_sharing();
-  if (reply_queue_) reply_queue_->flush();
+  if (reply_queue_) reply_queue_->end_batch();
   kernel_.cancel_retrievals();
   watchdog_.keep_entries();
   watch_.reset();

@@ -17,7 +17,6 @@ constexpr Duration kSpinDuration = 30us;
 // Copying a larger reply costs the loop more than its caller's wakeup.
 constexpr std::size_t kMaxReplySize = 65 * kKiB;
 
-constexpr int kMutexThreadCount = 3;
 thread_local ReplyQueue* current_queue = nullptr;  // NOLINT(*-avoid-non-const-global-variables)
 
 }  // namespace
@@ -28,12 +27,6 @@ ReplyQueue::ReplyQueue(AsioEventLoop& loop, int descriptor, WriteFunction write_
       write_function_(write_function),
       writers_(loop, "reply-queue", kMaxWriterCount) {
   SHOAL_CHECK(std::exchange(current_queue, this) == nullptr);
-  loop.share_between_threads(
-      kMutexThreadCount, [this] { return pushed_count_ - taken_count_ >= kRepliesPerWriter; },
-      [this] {
-        while (write_next()) {
-        }
-      });
 }
 
 ReplyQueue::~ReplyQueue() {
@@ -59,12 +52,11 @@ bool ReplyQueue::try_push(pid_t thread_id, std::span<const iovec> parts) {
 
 void ReplyQueue::end_batch() {
   is_batching_ = false;
-  while (kMutexThreadCount == 0 && writer_count_ == 0 && write_next()) {
+  while (writer_count_ == 0 && write_next()) {
   }
 }
 
 void ReplyQueue::start_writer_if_needed() {
-  if (kMutexThreadCount != 0) return;
   const std::size_t writer_count = writer_count_;
   if (writer_count >= kMaxWriterCount ||
       pushed_count_ - taken_count_ < (writer_count + 1) * kRepliesPerWriter)
