@@ -19,6 +19,7 @@ constexpr std::uint32_t kMinWalkCount = 16;
 // A directory with this many shares the fill of a descendant, and adds its count.
 constexpr std::uint32_t kMinSharedWalkCount = 4;
 constexpr Duration kMinLeaseRetryDelay = 2ms;
+constexpr Duration kMinFillRetryDelay = 10ms;
 constexpr Duration kMinTimeout = 100ms;
 constexpr std::size_t kMaxFillCount = 16;
 // Each GETATTR of the parent compares this many leases at most.
@@ -28,7 +29,7 @@ constexpr Duration kFillTimeout = 1s;
 // For the walks that have passed the parent to send their LOOKUPs.
 constexpr Duration kDrainDelay = 200us;
 constexpr Duration kMaxPause = 10ms;
-// After a fill has failed, a directory has been renamed, or a caller has had to wait for a timeout.
+// After fills have kept failing, a directory has been renamed, or a caller has had to wait for a timeout.
 constexpr Duration kCooldown = 5s;
 // For a notification that may be waiting for the lock of the caller.
 constexpr Duration kNotificationTimeout = 50ms;
@@ -172,8 +173,14 @@ Task<> DentryCache::run_fill(std::vector<NodeId> node_ids) {
   co_await kernel_.call_as_application(walk_path);
   for (const NodeId node_id : node_ids) {
     const Fill fill = std::move(fills_.extract(node_id).mapped());
-    if (fill.timeout->duration.load() != 0s) continue;
-    usage_[node_id].next_fill_time = loop_.now() + kCooldown;
+    Usage& usage = usage_[node_id];
+    if (fill.timeout->duration.load() != 0s) {
+      usage.fill_retry_delay = 0s;
+      continue;
+    }
+    // Most failures are races with an earlier timeout or with the end of a lease.
+    usage.fill_retry_delay = std::clamp(2 * usage.fill_retry_delay, kMinFillRetryDelay, kCooldown);
+    usage.next_fill_time = loop_.now() + usage.fill_retry_delay;
     if (loop_.now() - start_time >= kFillRequestTimeout)
       cooldown_end_times_[fill.parent] = loop_.now() + kCooldown;
   }

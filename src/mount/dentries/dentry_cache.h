@@ -107,6 +107,7 @@ class DentryCache {
     std::uint32_t walk_count = 0;  // In that period.
     MonotonicTime next_lease_request_time;
     Duration lease_retry_delay{};
+    Duration fill_retry_delay{};
     MonotonicTime next_fill_time;
   };
 
