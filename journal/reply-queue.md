@@ -19,7 +19,7 @@ at a time, and a writer is woken only for three. One caller never starts a threa
 
 ## Why a late reply is right
 
-Only replies that the caller applies are queued: GETATTR, LOOKUP, GETXATTR, OPEN, FLUSH, FSYNC, OPENDIR, READDIR, and a direct READ of up to 64 KiB on a mount without writable mappings.
+Only replies that the caller applies are queued: GETATTR without a handle, LOOKUP, GETXATTR, OPEN, FLUSH, FSYNC, OPENDIR, READDIR, and a direct READ of up to 64 KiB on a mount without writable mappings.
 The kernel applies them when the caller resumes, which was already allowed to be arbitrarily late. Replies with a deadline, to changes, to the page cache and to own
 threads are written by the loop. The queue is flushed before a notification, a call of an own thread and the acknowledgement of a recall. A read of a thread's state in `/proc`
 waits for that thread's reply, because a caller that still sleeps would be taken to have applied it.

@@ -35,9 +35,11 @@ bool is_direct_read(const fuse_in_header* header) {
 // True for the frequent requests whose reply only wakes the caller, or fills a buffer that it has pinned.
 // Those of changes are omitted, because their callers hold locks.
 bool is_applied_by_caller(const fuse_in_header* header) {
-  constexpr auto kOpcodes =
-      std::to_array<std::uint32_t>({FUSE_GETATTR, FUSE_LOOKUP, FUSE_GETXATTR, FUSE_OPEN, FUSE_FLUSH,
-                                    FUSE_FSYNC, FUSE_OPENDIR, FUSE_READDIR});
+  // With a handle, the reply can get a deadline at any time; see size_reply_guard.h.
+  if (header->opcode == FUSE_GETATTR)
+    return (reinterpret_cast<const fuse_getattr_in*>(header + 1)->getattr_flags & FUSE_GETATTR_FH) == 0;
+  constexpr auto kOpcodes = std::to_array<std::uint32_t>(
+      {FUSE_LOOKUP, FUSE_GETXATTR, FUSE_OPEN, FUSE_FLUSH, FUSE_FSYNC, FUSE_OPENDIR, FUSE_READDIR});
   return std::ranges::find(kOpcodes, header->opcode) != kOpcodes.end() || is_direct_read(header);
 }
 
