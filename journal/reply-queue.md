@@ -62,3 +62,21 @@ four walks. Its thread records the end of each timeout as soon as that call retu
 | Threads started for a publish, loaded machine | 0.30; 0.32 | 0.15 | 0.19 |
 | LOOKUPs for a publish, loaded machine | 13.5; 13.2 | 12.8 | 12.5 |
 | Publishes/s, idle machine, one run | 3,120 | 3,202 | |
+
+## The cooldown after a failed fill
+
+We first blamed concurrent replies that overwrite a fill's timeout. Counted by reason, they caused 2% of the LOOKUPs of uncached directories. 76% came from the cooldown
+of 5 s that followed 25 failures among 1,700 fills. The delay now doubles from 10 ms. By itself, that cut the LOOKUPs for a publish from 18.7 to 9.0, verification included (one run each, loaded machine).
+
+## All changes together
+
+One run each on the idle machine. They include unrelated changes of the same period, and the queue now stays in use across the iterations of a saturated loop, which was not measured by itself.
+
+| Figure | Default | `directory_cache` |
+|---|--:|--:|
+| Publishes/s, as above | 3,573 | 3,890 |
+| `scripts/compare.sh shoalfs groups=job seconds=12 drop_caches=0`: publishes/s | 3,303 | 3,886 |
+| Its machine CPU for an operation, µs | 2,900 | 2,453 |
+
+**The goals of 7,500 and 12,000 are missed.** The loops are still saturated. Half of their time is in the kernel: 15% writes the remaining replies, 9% wakes writers and own threads,
+6% reads requests, 6% sends to servers and 4% reads `/proc`. Our own code has 36%, and no function over 1%.
