@@ -101,7 +101,7 @@ The same loop blocked 4 of 12 runs of the promise checker on `eb6a55c`. `shoal c
 
 ## 1,000 mounts on 400 servers
 
-[Scale](../docs/scale.md#1000-mounts-on-shared-paths) has the figures of `7300ed6`. An earlier run of `f0e3563`, on other machines and with warm caches
+`docs/scale.md` at commit `69df01d7` has the figures of `7300ed6`. An earlier run of `f0e3563`, on other machines and with warm caches
 at the highest rate, had the proxies but not the cheaper permission checks of wide directories:
 
 | Tasks a second for each mount | Requests a task | Busiest set over the median |

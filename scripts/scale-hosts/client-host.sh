@@ -6,7 +6,8 @@
 # Usage: client-host.sh DIRECTORY COMMAND ARGUMENT...
 #   mount RESULT CLIENT_TOML GROUP:COUNT...  Start all mounts at once. Groups named paused* have separate results
 #   prepare PYTHON_PREFIX BENCH_OPTION...    On one machine: create the projects, reference file and Python environment
-#   start-jobs RESULT JOB_OPTION...          Start resident_job.py on each mount, and wait until all are ready
+#   start-jobs RESULT JOB_OPTION...          Start resident_job.py on each mount, and wait until all are ready.
+#                                            $JOB_PYTHON replaces the interpreter of the volume
 #   stop-jobs RESULT                         End them
 #   load RESULT CLIENTS_PER_MOUNT OPTION...  Run the main job on the groups whose names begin with $GROUP_PREFIX
 #   verify RESULT                            Check every file of all earlier loads
@@ -104,7 +105,7 @@ start_jobs() {
     rm -f "$group/jobs.pid"
     # shellcheck disable=SC2016
     run_in_group "$group" bash -c 'for path in "$0"/mounts/*; do
-        "$path/environment/bin/python3" -I -B "$2" "$path" --start-time "$EPOCHREALTIME" \
+        "${JOB_PYTHON:-$path/environment/bin/python3}" -I -B "$2" "$path" --start-time "$EPOCHREALTIME" \
           --start-log "$0/$1.events" --step-log "$0/steps.events" "${@:3}" &
         echo $! >>"$0/jobs.pid"
       done' "$group" "$1" "$SCRIPT_DIRECTORY/resident_job.py" "${@:2}" &>>"$group/jobs.log" &
@@ -136,9 +137,11 @@ run_load() {
 }
 
 verify_files() {
-  local record
+  local record mount_paths
   for record in "$DIRECTORY"/groups/*/*.record; do
-    run_bench "${record%/*}" "$1-$(basename "$record" .record)" verify --record "$record" &
+    mount_paths=("${record%/*}"/mounts/*)
+    run_bench "${record%/*}" "$1-$(basename "$record" .record)" verify --record "$record" \
+      --clients "${#mount_paths[@]}" &
   done
   wait
   merge_results loads "$1" "$1-*.json"
