@@ -7,8 +7,9 @@
 namespace shoal {
 namespace {
 
-// The client of a transaction resolves it after its call has returned, and the log defers that.
-constexpr Duration kResolutionTimeout = 400ms;
+// The client of a transaction resolves it after its call has returned, and the log defers that. Writes wait
+// for a home's poll, so it has this shorter timeout than a listing.
+constexpr Duration kPollResolutionTimeout = 400ms;
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
   return validate_slot_list(request.get_project_usage().home_slots());
@@ -45,13 +46,19 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return {};
 }
 
-// True if the resolution of an intent that was prepared by `timestamp` may change the usage of a project.
-bool has_pending_usage_change(const SetState& state, Timestamp timestamp) {
-  return std::ranges::any_of(state.transactions.get_intents(), [&](const auto& entry) {
-    const pb::Step& step = entry.second.step();
-    return entry.second.prepared_at() <= timestamp &&
-           (step.has_create_inode() || step.has_remove_directory() || step.has_drop_link());
-  });
+// Counts the intents that were prepared by `timestamp` and whose resolution may change the usage of a
+// project, and starts the recovery of the overdue ones.
+std::size_t check_pending_changes(SetLeader& leader, Timestamp timestamp) {
+  std::size_t intent_count = 0;
+  for (const auto& [key, intent] : leader.context.state.transactions.get_intents()) {
+    const pb::Step& step = intent.step();
+    if (intent.prepared_at() <= timestamp &&
+        (step.has_create_inode() || step.has_remove_directory() || step.has_drop_link())) {
+      leader.gate.check_grace_period(intent.transaction());
+      ++intent_count;
+    }
+  }
+  return intent_count;
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
@@ -59,10 +66,15 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (query.expires_statuses()) leader.project_reporter.expire_status(query.project_id());
   LeaderContext& context = leader.context;
   const Timestamp arrival_clock = context.state.get_clock();
-  const MonotonicTime deadline = context.loop.now() + kResolutionTimeout;
-  while (context.loop.now() < deadline && has_pending_usage_change(context.state, arrival_clock))
+  const MonotonicTime deadline =
+      context.loop.now() + (query.lists_projects() ? kMaxQueueWait : kPollResolutionTimeout);
+  while (context.loop.now() < deadline && check_pending_changes(leader, arrival_clock) != 0)
     co_await sleep_for(context.loop, 5ms);
-  co_return co_await serve_read(leader, call);
+  const bool is_exact = check_pending_changes(leader, arrival_clock) == 0;
+  SHOAL_CO_TRY(co_await serve_read(leader, call));
+  // A survey that lacks slots is repeated, and reported as incomplete in the end.
+  if (!is_exact) call.reply.response.mutable_project_usage()->clear_slots();
+  co_return {};
 }
 
 }  // namespace

@@ -133,7 +133,7 @@ Task<Status> print_project_usage(ProjectSession& session, std::string path, std:
   if (survey.is_complete) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "the figures are incomplete: {}",
                        survey.silent_set_ids.empty()
-                           ? "a move of slots has stalled"
+                           ? "a move of slots or a transaction has stalled"
                            : fmt::format("replica sets {} do not answer", survey.silent_set_ids));
 }
 
