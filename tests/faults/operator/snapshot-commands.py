@@ -88,6 +88,7 @@ def check_restore(cluster, live, expected):
 
 
 def check_wrong_arguments(cluster, root):
+    os.symlink("run7", link := root + "/genomes/latest")
     before = list_snapshots(cluster)["snapshots"], sorted(os.listdir(root + "/genomes"))
     for message, *arguments in (
         ("exists", "snapshot", "create", "/genomes", "first"),
@@ -115,6 +116,7 @@ def check_wrong_arguments(cluster, root):
         ("no snapshot", "cp", "--snapshot=missing", "shoal:/genomes/run7", target),
         ('has no "later"', "cp", "--snapshot=first", "shoal:/genomes/later", target),
         ("symbolic link", "cp", "--snapshot=first", "shoal:/genomes/run7/symlink/file", target),
+        ("symbolic link", "cp", "--snapshot=first", link + "/large", target),
         ("not on a ShoalFS mount", "cp", "--snapshot=first", TEST_DIRECTORY, target),
         ("exclude each other", "cp", "--snapshot=first", "--at=10:00", "shoal:/genomes/run7", target),
         ("invalid time", "cp", "--at=2027-02-30 10:00", "shoal:/genomes/run7", target),
@@ -127,6 +129,7 @@ def check_wrong_arguments(cluster, root):
             problems.append(f"{arguments} gave {result.returncode}: {result.stderr}")
     after = list_snapshots(cluster)["snapshots"], sorted(os.listdir(root + "/genomes"))
     expect_equal("the state after the wrong arguments", after, before)
+    os.unlink(link)
 
 
 def check_undo_window(cluster, root):

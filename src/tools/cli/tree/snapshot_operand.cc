@@ -1,8 +1,32 @@
 #include "tools/cli/tree/snapshot_operand.h"
 
+#include <sys/stat.h>
+
+#include "base/common/escape.h"
 #include "mount/snapshot/snapshot_selection.h"
 
 namespace shoal {
+namespace {
+
+// The kernel resolves the directories of a path on a mount. It would follow a symbolic link to its present
+// target, which may not be that of the snapshot.
+Status refuse_volume_symlinks(const std::filesystem::path& source) {
+  const std::set<dev_t> mount_devices = list_mount_devices();
+  std::filesystem::path prefix;
+  for (const std::filesystem::path& name : source) {
+    struct stat status = {};
+    if (!name.empty() && ::lstat(prefix.c_str(), &status) == 0 && S_ISLNK(status.st_mode) &&
+        mount_devices.contains(status.st_dev)) {
+      return make_error(ErrorCode::kNotDirectory,
+                        "leads through the symbolic link {}, which a path in a snapshot does not follow",
+                        escape_name(prefix.string()));
+    }
+    prefix /= name;
+  }
+  return {};
+}
+
+}  // namespace
 
 void add_snapshot_options(CLI::App& command, const std::string& operand_name,
                           SnapshotOperandOptions& options) {
@@ -23,7 +47,11 @@ Task<Result<tree::SnapshotLocation>> resolve_snapshot_operand(TreeCommand& comma
   SHOAL_CO_ASSIGN(const SnapshotSelector selector, parse_snapshot_selector(options.name, options.time));
   SHOAL_CO_ASSIGN(VolumePath path, parse_volume_operand(text, config_path));
   const std::string relative_path = path.path;
-  if (!path.mount) path.path = "/";
+  if (path.mount) {
+    SHOAL_CO_TRY(refuse_volume_symlinks(text));
+  } else {
+    path.path = "/";
+  }
   SHOAL_CO_ASSIGN(const tree::VolumeLocation start, co_await command.resolve_path(std::move(path)));
   co_return co_await tree::resolve_snapshot_path(start, relative_path, selector);
 }
