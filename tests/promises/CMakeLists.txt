@@ -17,4 +17,7 @@ gtest_discover_tests(promise_checker_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIME
 add_test(NAME PromisesHoldUnderFaults
          COMMAND shoal_check_promises run --sets 2 --widening-threshold 128 --interval-scale 4
                  --faults kill-leader,pause-leader,no-majority,kill-config-store,grow,wipe-disks,kill-all)
-set_tests_properties(PromisesHoldUnderFaults PROPERTIES PROCESSORS 2)
+add_test(NAME SnapshotsHoldUnderFaults
+         COMMAND shoal_check_promises run --snapshots --sets 2 --widening-threshold 128 --interval-scale 4
+                 --faults kill-leader,grow,kill-all)
+set_tests_properties(PromisesHoldUnderFaults SnapshotsHoldUnderFaults PROPERTIES PROCESSORS 2)
