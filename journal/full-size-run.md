@@ -60,7 +60,7 @@ Every mount uses every set, so all 12,000 then react to that machine, and each r
 
 | Requests a second | Steady | Overloaded | Cause, from the source |
 |---|--:|--:|---|
-| `renew_leases` | 18,000 | 60,000 to 122,000 | A mount renews directly when a set misses a relay request for 0.1 s |
+| `renew_leases` | 18,000 | 60,000 to 122,000 | A mount renews directly when a set misses a relay request for 0.1 s, and at all its sets when its proxy is 0.3 s late |
 | `ping` | 1,400 | 25,000 to 56,000 | Each mount probes a silent leader and its followers |
 | `release_read_lease` | 30,000 | Up to 680,000, during the final check | One acknowledgement for each recalled key and client. A handover, a move or a late proxy recalls all keys of an owner |
 | Reads at the owner | | Not separable | A mount asks the owner when its proxy is silent for 0.25 s |
@@ -72,6 +72,8 @@ Real network cards would raise the threshold, but would not remove the feedback.
 2. Serve the chunks of a popular large file through the proxies.
 3. Recall all keys of an owner with one message for each client.
 4. Move leadership back to a returned machine gradually. The stalls after a return were 1.7 and 2.9 times those during the absence. Handshakes, handovers and the resumed mounts were not told apart.
+
+Longer timeouts were rejected on paper: a watch has 0.95 s left when its heartbeat is sent, and its expiry costs a new request for each file.
 
 Growth stalled for 8.2 s here, 2.1 s on the median machine of 3,026 mounts, and 1.0 s with 24 mounts on one machine. Acknowledgements of recalls rose 2.4 times, but the cause is not found.
 
