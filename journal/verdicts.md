@@ -1,6 +1,6 @@
 # Verdicts on all known losses, stops and wrong answers
 
-Each line is a row of the README's known issues in release 0.3.0, or a later row (*new*). A later row that is the remainder of an earlier one has no line of its own.
+Each line is a row of the README's known issues in release 0.3.0, or a later row (*new*). [Known issues](../docs/known-issues.md) has what remains. A later row that is the remainder of an earlier one has no line of its own.
 Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no fix" means that none is possible.
 
 ## Servers

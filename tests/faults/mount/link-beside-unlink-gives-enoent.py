@@ -43,7 +43,7 @@ def check_link():
         os.kill(stopped_mount.process_id, signal.SIGCONT)
         result = call.result()
     if result == "ENOENT":
-        # The README's workaround. It also shows that the source and the destination's directory exist.
+        # The documented workaround. It also shows that the source and the destination's directory exist.
         os.close(os.open(f"{local}/first", os.O_RDONLY))
         link_descriptor()
     return result != "success" and f"link gave {result}"

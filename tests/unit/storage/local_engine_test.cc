@@ -151,7 +151,7 @@ TEST_F(LocalEngineTest, FindsAKeyThatIsWrittenAmongTombstones) {
   EXPECT_EQ(loop_.run_until_complete(read_state(*engine_)).size(), 3U);
 }
 
-// An expected failure: the README lists the stall after a mass removal.
+// An expected failure: docs/known-issues.md lists the stall after a mass removal.
 TEST_F(LocalEngineTest, FirstScanPassesEveryTombstoneOnTheEventLoop) {
   constexpr std::uint64_t kKeyCount = 3000;
   Operations operations;
