@@ -1,7 +1,7 @@
 """The script of docs/backup.md applies `shoal snapshot diff` to a backup, which must then equal the next snapshot,
 after seeded random changes. Its restore must too. SHOAL_TEST_SEED selects other changes.
 """
-# Properties: seconds=150 cores=2
+# Properties: seconds=170 cores=2
 import contextlib
 import mmap
 import os
@@ -202,7 +202,13 @@ def check_promise():
             if round_index == 2:
                 backup.run_script("the second snapshot with writers")
 
-    os.mkdir(root + "/quiet")
+    os.makedirs(root + "/quiet/before")
+    write_file(root + "/quiet/linked", b"linked")
+    os.link(root + "/quiet/linked", root + "/quiet/before/link")
+    backup.run_script("a new link")
+    os.rename(root + "/quiet/before", root + "/quiet/after")
+    backup.run_script("the rename of one link's directory")
+
     write_file(root + "/quiet/unread", b"unread")
     os.utime(root + "/quiet/unread", (DAY, DAY))
     os.unlink(BACKUP_DIRECTORY + "/complete")
