@@ -41,5 +41,14 @@ An 8 KiB write is one WRITE, without GETATTR or GETXATTR, and takes the mount fo
 The wrong guess was that the mount's own work matters. With a load average of 130 the old code reached 161 to 168 MB/s, because no CPU was idle.
 On the idle machine, most of a write is the wakeups of the mount and of its caller. Polling removes only the first. **The goal of 174 MB/s is not met.**
 
-A write with `O_APPEND` now requests the write lease from the 16th append to an open file. A request at the first would let each host that adds one line to a shared log hold the lease,
-and its death would delay the others by 12 s. The runs above do not show this gain, because their file had just been created by the same mount.
+## Buffered appends to an existing file: rejected
+
+"Obtain the write lease after 16 appends to an open file" assumed that the writers of a shared log add only a few lines each. One burst refutes that.
+In `caches/stopped-appender-blocks-shared-log`, a mount appends 200 lines and is stopped, and another mount then appends:
+
+| | Delay of the other mount | Lines lost | Next `write` and `close` of the stopped mount |
+|---|--:|--:|---|
+| Without a write lease | 2.8 s | 0 | Succeed |
+| With it from the 16th append | 12.0 s | 184 of 200 | `EIO` |
+
+No count tells a private log from a shared one, and a logger rarely calls `fsync`. The change is reverted. The runs above never showed its gain, because their file had just been created by the same mount.

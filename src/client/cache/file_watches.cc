@@ -16,9 +16,6 @@ namespace {
 
 // A file that another session has just used gets no write lease for this long.
 constexpr Duration kWriteRecallBackoff = 1s;
-// Many hosts take turns to append a few lines to one log, and a dead holder of its lease would delay them
-// all.
-constexpr std::uint64_t kMinLeasedAppendCount = 16;
 constexpr std::size_t kUnusedGrantCapacity = 1024;
 
 }  // namespace
@@ -38,8 +35,7 @@ FileWatches::Interest FileWatches::add_interest(pb::SetRequest& mutation) {
       mutation.set_held_write_lease_id(grant.write_lease_id);
     interest.sequence = grant.sequence;
     grant.may_have_record = true;
-    const bool is_early_append = mutation.has_append() && ++watch.append_count < kMinLeasedAppendCount;
-    if (requests_write_leases_ && !is_early_append && grant.write_lease_id == 0 && !watch.is_draining &&
+    if (requests_write_leases_ && !mutation.has_append() && grant.write_lease_id == 0 && !watch.is_draining &&
         session_.get_loop().now() >= watch.write_request_time) {
       if (grant.write_sequence == 0) grant.write_sequence = ++last_sequence_;
       interest.write_sequence = grant.write_sequence;

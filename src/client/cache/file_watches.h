@@ -119,7 +119,6 @@ class FileWatches {
     Duration lease_retry_delay{};
     MonotonicTime write_request_time;  // No write lease is requested earlier.
     std::optional<MonotonicTime> write_recall_time;
-    std::uint64_t append_count = 0;
     bool is_renewing = false;
     bool is_draining = false;
     std::weak_ptr<Notifier> start_finished;  // Of a start_watch call that is waiting for its grant.
