@@ -73,7 +73,7 @@ Result<std::optional<Record>> SnapshotView::find_record(const std::string& key) 
 Task<> SnapshotView::prefetch_record(std::string key) {
   co_await state_.store.prefetch_range(make_version_key(key, id_.epoch + 1),
                                        get_prefix_end(make_version_prefix(key)), 1);
-  co_await state_.store.prefetch_keys(std::vector(1, std::move(key)));
+  co_await state_.store.prefetch_keys(std::vector(1, key));
 }
 
 // A failed read here fails again in the request.
