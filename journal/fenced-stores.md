@@ -1,4 +1,6 @@
-# The watchdog answers the writeback of a mount that may be fenced
+# The watchdog does not answer the writeback of a mount that may be fenced
+
+Commit 3c3e8c7a built that answer. It [lost data](#why-it-was-reverted) and was reverted, so the problem is open.
 
 **Problem.** `invalidate_inode_pages2_range` waits for a modified page's WRITE, and the page stays valid meanwhile. After 12 s the servers fence a stopped or cut-off mount,
 and `sendfile` there still read its lost stores (`caches/fenced-mount-serves-lost-stores`).
@@ -7,19 +9,25 @@ and `sendfile` there still read its lost stores (`caches/fenced-mount-serves-los
 |---|---|
 | Fail the WRITE | On paper: every pause or outage of that length would lose stores, although no other client needs them |
 | Acknowledge it, and hold back the file's later requests before their dispatch | On paper: the proofs of [the kernel's size](kernel-size.md) rely on the order in which requests arrive |
-| Acknowledge it, and let each handler wait for the pages for which the kernel would have waited (chosen) | The test gets `EIO`. Without those waits, `long-pause-keeps-acknowledged-stores` read older content in 1 of 3 runs |
+| Acknowledge it, and let each handler wait for the pages for which the kernel would have waited (built) | The test gets `EIO`. Without those waits, `long-pause-keeps-acknowledged-stores` read older content in 1 of 3 runs |
 | Let a removal wait for all of the file's writeback | On paper: after an outage, two mounts' writebacks would each wait for the other's removal |
 
-The watchdog begins 6 s after the watch's expiry, so at most about 9.4 s after the last renewal of the page lease. The content is already in the mount's memory or in the forwarding ring.
+The watchdog began 6 s after the watch's expiry, so at most about 9.4 s after the last renewal of the page lease. A direct read can finish into a page after its WRITE was copied.
+So the watchdog queued a retrieval of the page before it answered, and the mount took the result for a second WRITE.
 
-A direct read can finish into a page after its WRITE was copied. The mount normally retrieves the page before its reply, which is now too late. So the watchdog queues that retrieval before it answers,
-and the mount takes the result for a second WRITE while the first is unanswered. Without it, `direct-read-ends-during-writeback.long-pause` lost the bytes.
+It did not cover a mount with the barrier, over about 128 MiB of modified pages, or a mount that stops during its own truncation of the file.
 
-## What remains
+## Why it was reverted
 
-| Case | Reason |
+An unanswered WRITE keeps a pinned page in the file until the mount has saved it and compared it again. The watchdog's answer lets the kernel remove the page earlier.
+A direct read that ends in between succeeds, but its bytes reach neither the mapping nor the file, and `msync` succeeds. No other client and no fence is needed.
+
+`mount/disk-read-into-mapping-of-stopped-mount` passed in 3 of 3 runs before the mechanism, and lost the bytes in 3 of 3 with it.
+Its first versions passed with the mechanism too. By reasoning, the kernel copies a retrieval only when the daemon reads it, and the watchdog read no more requests once the removal had ended.
+A load that waits for the stopped mount keeps it reading.
+
+| Remedy, on paper | Why not |
 |---|---|
-| A mount with the barrier | Its `syncfs` must fail after a kill that loses an acknowledged WRITE. Before Linux 6.15 the second sentinel should ensure that, but on an emulated 6.12 the test missed its timing in every attempt. So the watchdog answers none there |
-| Over about 128 MiB of modified pages on a stopped mount | The ring is full |
-| The mount stops during its own truncation of the file | The kernel holds writeback back, so there is no WRITE to answer |
-| A direct read into the page lasts from the expiry until the acknowledgement | Its bytes are lost. A running mount reports that after 5 s, but a stopped one does not |
+| Answer only if no read has pinned the page | `/proc` shows only synchronous reads of visible threads. The unanswered WRITE also protects AIO, `io_uring` and other PID namespaces |
+| Report lost stores after every such answer | It equals a failed WRITE: each pause or outage of 9 s would give errors |
+| Keep references to the pages in a pipe, and copy them after the commit | It may be exact. It needs a pipe buffer for each page, shared with the mount, and was not built |

@@ -22,7 +22,7 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | `inotify` on the root reports an internal `open` | `eviction-reports-internal-open` | Fixed | The event goes to the dentry's parent, which is now the sentinels' private directory. A watch of the file itself still reports it, and so does its directory's if the root is locked and a descriptor in `/proc` serves instead |
 | A SETATTR stalls likewise | None | No fix is possible | `fuse_do_setattr` calls `i_size_write` whatever the attribute version |
 | A mount is frozen with its watchdog | `frozen-mount-serves-old-pages` | No fix is possible | A load from a mapped page runs no code of the mount. A server cannot tell a frozen mount from a dead host, and must not wait for that |
-| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | A clear error. Open in [three cases](fenced-stores.md#what-remains) | The watchdog answers the writeback before the fence, and the mount saves it later. The test gets `EIO`, and got the lost stores before |
+| A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. An answer by the watchdog [lost direct reads into the page](fenced-stores.md), and was reverted. Failing the WRITE would lose the stores of a pause that no other client notices |
 | The watchdog is late with many files or pages | None | Open | Not attempted |
 | `AT_STATX_DONT_SYNC` gives old times | None | No bug | The flag asks for the cached values |
 | It gives 2 PiB | `unsynced-statx-gives-unknown-size` | No fix is possible | It reports `i_size` without a request. `filemap_splice_read` reports the end of the file from the same field, which must therefore exceed every size that the file may have by now |

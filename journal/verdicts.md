@@ -43,7 +43,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `io_uring` uses the file position | No fix for the position. Fixed for a later call of either direction. No fix for a reused or unreadable entry | [calls](verdicts-calls.md) |
 | A stall loses stores before Linux 6.16 | Fixed | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
-| A stopped mount serves old pages | A clear error for lost stores, with three open cases. No fix if its watchdog is frozen too. Open for a late watchdog | [size](verdicts-size.md), [fenced-stores.md](fenced-stores.md) |
+| A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md), [fenced-stores.md](fenced-stores.md) |
 | Zeros at a growing end | Fixed if the page can be evicted. No fix if the kernel has removed it and the reader is in another PID namespace (no second reading yet). Otherwise open | [size](verdicts-size.md) |
 | A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
 | A truncation overtakes a stalled write | Fixed. Open for a locked page and a cached write | [size](verdicts-size.md) |

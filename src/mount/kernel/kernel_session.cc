@@ -143,7 +143,6 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.want |= FUSE_CAP_AUTO_INVAL_DATA;
   file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_), receives_syncfs_);
   kernel_.set_protocol_minor(connection.proto_minor);
-  if (receives_syncfs_) watchdog_.enable_writeback_acknowledgement();
   initialized_.set_value({});
 }
 

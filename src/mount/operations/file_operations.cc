@@ -181,7 +181,7 @@ Task<Status> FileSystem::write_back(Request& request, std::uint64_t handle_id, s
   if (!status) {
     files_.get_writeback_errors().record_error(handle->inode->permissions.inode_id, status);
     // Without the barrier, only a failed WRITE makes syncfs fail.
-    if (sync_barrier_.is_unavailable() && !handle->inode->cache->may_have_acknowledged_writeback())
+    if (sync_barrier_.is_unavailable())
       co_return make_error(ErrorCode::kIo, "{}", status.error().to_string());
     sync_barrier_.start_error_report();
   }
@@ -246,7 +246,6 @@ Task<Status> FileSystem::sync_file(Request& request, std::uint64_t handle_id) {
   if (handle_id == WritebackProbe::kHandleId) co_return {};
   if (handle_id == kAllHandlesId) co_return co_await sync_file_system(request);
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
-  co_await handle->inode->cache->wait_for_acknowledged_writeback();
   Status status = co_await handle->file->sync_writes();
   if (status && handle->inode->locks) status = co_await handle->inode->locks->confirm_locks();
   co_await handle->inode->cache->restore_size_for_appends();

@@ -104,7 +104,6 @@ Task<Status> FileSystem::flush_file(Request& request, fuse_file_info info) {
   if (info.fh == WritebackProbe::kHandleId) co_return {};
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(info.fh);
   handle->inode->releases.record_close(info.fh, request.get_thread_id());
-  co_await handle->inode->cache->wait_for_acknowledged_writeback();
   Status sync_status;
   if (handle->is_writable || handle->inode->locks) sync_status = co_await handle->file->sync_writes();
   if (handle->inode->locks) {
@@ -137,7 +136,6 @@ Task<Status> FileSystem::release_file(Request& request, fuse_file_info info) {
 Task<> FileSystem::close_file_handle(std::uint64_t handle_id) {
   const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
   accesses_.remove_handle(handle_id);
-  co_await handle->inode->cache->wait_for_acknowledged_writeback();
   // These are the locks of flock and F_OFD_SETLK. They are given up even if the request fails.
   if (handle->inode->locks) static_cast<void>(co_await handle->inode->locks->release_handle(handle_id));
   if (handle->is_writable) co_await handle->inode->cache->drain_writes();

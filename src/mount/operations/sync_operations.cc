@@ -13,7 +13,6 @@ Task<Status> FileSystem::write_back_mappings(std::shared_ptr<OpenInode> inode, N
   const std::optional<int> error_number = co_await sync_barrier_.sync_node(node_id);
   if (!error_number || !sync_barrier_.is_armed())
     co_await inode->cache->remove_pages(PageRanges(get_pages(0)));
-  co_await inode->cache->wait_for_acknowledged_writeback();
   if (error_number.value_or(0) == 0) co_return {};
   const Status status = make_system_error(*error_number, "writing back a mapping");
   files_.get_writeback_errors().record_error(inode->permissions.inode_id, status);

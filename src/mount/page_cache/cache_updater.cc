@@ -165,7 +165,7 @@ Task<> CacheUpdater::fetch_size() {
 Task<> CacheUpdater::remove_outdated_pages(PageRanges pages) {
   co_await remover_.evict_padded_page(pages);
   is_removing_pages_ = true;
-  co_await file_.remove_cached_pages(std::move(pages));
+  co_await file_.kernel_file.remove_pages(std::move(pages));
   is_removing_pages_ = false;
 }
 

@@ -64,7 +64,7 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
     updater_.record_attributes(attributes);
   }
   const PageRanges all_pages(get_pages(0));
-  if (is_read_write && !file_.lease->is_writable()) co_await file_.remove_cached_pages(all_pages);
+  if (is_read_write && !file_.lease->is_writable()) co_await file_.kernel_file.remove_pages(all_pages);
   updater_.schedule_update();
   co_await updater_.wait_until_applied();
   // A write at a size from before the open would otherwise be ambiguous, and could fail.
@@ -94,7 +94,6 @@ void CachedFile::adopt_pages(std::uint64_t page_version) {
 }
 
 Task<Result<Bytes>> CachedFile::read_content(OpenFile& file, std::uint64_t offset, std::size_t length) {
-  co_await file_.wait_for_acknowledged_writeback(PageRanges(get_pages(offset, length)));
   if (file_.small_content) {
     // A watcher learns of a change only after other clients can have read it.
     SHOAL_CO_ASSIGN(const Attributes current, co_await file_.client.get_attributes(file_.inode_id));

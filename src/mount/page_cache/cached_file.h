@@ -71,10 +71,6 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     return sizes_.is_shrinking_thread(thread_id);
   }
   Task<> restore_size_for_appends() { return updater_.restore_size_for_appends(); }
-  Task<> wait_for_acknowledged_writeback() { return file_.wait_for_acknowledged_writeback(); }
-  [[nodiscard]] bool may_have_acknowledged_writeback() const {
-    return file_.may_have_acknowledged_writeback();
-  }
   Task<> wait_for_own_threads() { return sizes_.wait_until_idle(); }
 
   void add_attributes(const Attributes& attributes) override;

@@ -85,17 +85,4 @@ PageRanges FileState::get_locked_pages() const {
   return pages;
 }
 
-Task<> FileState::wait_for_acknowledged_writeback(PageRanges pages) {
-  if (!may_have_acknowledged_writeback()) co_return;
-  const std::uint64_t count = kernel_file.get_acknowledgement_count();
-  co_await kernel.wait_for_queued_requests(inode_id);
-  while (activities.has_activity(Activity::kWriteback, pages)) co_await changed.wait();
-  if (!activities.has_activity(Activity::kWriteback)) saved_acknowledgement_count = count;
-}
-
-Task<> FileState::remove_cached_pages(PageRanges pages) {
-  co_await kernel_file.remove_pages(pages);
-  co_await wait_for_acknowledged_writeback(std::move(pages));
-}
-
 }  // namespace shoal

@@ -67,15 +67,6 @@ struct FileState {
   // Returns the pages of the unanswered READs.
   [[nodiscard]] PageRanges get_locked_pages() const;
 
-  // The watchdog can answer a WRITE of modified pages before it is saved. So a request for which the kernel
-  // has awaited the writeback of `pages`, or has found them missing, must wait here.
-  Task<> wait_for_acknowledged_writeback(PageRanges pages = PageRanges(get_pages(0)));
-  [[nodiscard]] bool may_have_acknowledged_writeback() const {
-    return kernel_file.get_acknowledgement_count() != saved_acknowledgement_count;
-  }
-  // The modified ones are written back first.
-  Task<> remove_cached_pages(PageRanges pages);
-
   EventLoop& loop;
   KernelCaller& kernel;
   Client& client;
@@ -85,7 +76,6 @@ struct FileState {
   // It outlives the last handle, and then belongs to the file's next CachedFile.
   std::shared_ptr<KernelSize> kernel_size;
   KernelFile kernel_file;
-  std::uint64_t saved_acknowledgement_count = kernel_file.get_acknowledgement_count();
   NodeOpener opener;
   Notifier changed;
   FileActivities activities{changed};

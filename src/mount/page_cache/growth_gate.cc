@@ -70,7 +70,7 @@ void GrowthGate::answer_truncated_fills() {
 bool GrowthGate::try_bypass_shrinks() {
   const PageRange tail = get_kernel_pages(file_.get_size());
   if (!file_.kernel_file.may_have_pages(tail)) return true;
-  if (tail_removal_.empty()) tail_removal_.spawn(file_.remove_cached_pages(PageRanges(tail)));
+  if (tail_removal_.empty()) tail_removal_.spawn(file_.kernel_file.remove_pages(PageRanges(tail)));
   return false;
 }
 

@@ -68,10 +68,6 @@ bool KernelFile::has_blocked_appends() const {
   return watchdog_entry_ && watchdog_entry_->has_blocked_appends;
 }
 
-std::uint64_t KernelFile::get_acknowledgement_count() const {
-  return watchdog_entry_ ? watchdog_entry_->acknowledgement_count.load() : 0;
-}
-
 Task<bool> KernelFile::take_watchdog_raise() {
   using enum WatchdogEntry::SizeState;
   const std::shared_ptr<WatchdogEntry> entry = watchdog_entry_;

@@ -47,8 +47,6 @@ class KernelFile {
   [[nodiscard]] bool is_marker_queued() const;
   // True if no append that began after that expiry can have read the former size.
   [[nodiscard]] bool has_blocked_appends() const;
-  // It changes before the watchdog answers a WRITE of the file's pages.
-  [[nodiscard]] std::uint64_t get_acknowledgement_count() const;
   // Returns true if the watchdog has raised the size since the last call.
   Task<bool> take_watchdog_raise();
 

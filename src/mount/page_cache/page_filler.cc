@@ -38,7 +38,6 @@ Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, std::uint6
   stall_check.spawn(fail_during_thread_stall(file_.loop, file_.kernel, request));
   while (!request.is_answered()) {
     node.record_missing_pages(fill.pages);
-    co_await file_.wait_for_acknowledged_writeback(PageRanges(fill.pages));
     SHOAL_CO_TRY(co_await file_.renew_watch());
     const bool had_shortage = fill.space_shortage.has_value();
     const Status status = co_await try_fill_pages(fill);

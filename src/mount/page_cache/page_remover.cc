@@ -111,14 +111,14 @@ Task<> PageRemover::evict_padded_page(PageRanges pages) {
 
 Task<> PageRemover::remove_pages(PageRanges pages) {
   co_await evict_padded_page(pages);
-  co_await file_.remove_cached_pages(pages);
+  co_await file_.kernel_file.remove_pages(pages);
   if (file_.lease->is_writable() && !file_.kernel.waits_for_writeback()) co_await wait_for_writeback(pages);
   // Without a connection, a removal discards modified pages.
   if (file_.allows_writable_mapping() && !file_.kernel.is_connected()) record_disconnection();
 }
 
 Task<> PageRemover::remove_accessed_pages(PageRanges pages) {
-  co_await file_.remove_cached_pages(pages);
+  co_await file_.kernel_file.remove_pages(pages);
   if (file_.lease->is_writable() && !file_.kernel.waits_for_writeback())
     co_await wait_for_sent_writeback(pages);
 }
@@ -132,7 +132,7 @@ Task<> PageRemover::remove_outdated_page(PageRange outdated_bytes) {
   const ActivityGuard change = file_.start_activity(Activity::kChange, page);
   const ActivityGuard removal = file_.start_activity(Activity::kOutdatedBytesRemoval, outdated_bytes);
   const PageRanges pages(page);
-  co_await file_.remove_cached_pages(pages);
+  co_await file_.kernel_file.remove_pages(pages);
 }
 
 Task<> PageRemover::save_modified_pages() {
@@ -151,9 +151,8 @@ Task<> PageRemover::save_modified_pages() {
     if (file_.activities.has_activity(Activity::kWriteback)) deadline = file_.loop.now() + kProbeTimeout;
   }
   // A removal needs no descriptor, but writes back one page at a time.
-  if (!is_written.value_or(false)) co_await file_.remove_cached_pages(all_pages);
+  if (!is_written.value_or(false)) co_await file_.kernel_file.remove_pages(all_pages);
   if (!file_.kernel.waits_for_writeback()) co_await wait_for_sent_writeback(all_pages);
-  co_await file_.wait_for_acknowledged_writeback();
 }
 
 Task<Status> PageRemover::write_back(OpenFile& file, std::uint64_t offset, Bytes content) {
@@ -161,10 +160,6 @@ Task<Status> PageRemover::write_back(OpenFile& file, std::uint64_t offset, Bytes
   const ActivityGuard writeback = file_.start_activity(Activity::kWriteback, pages);
   ++writeback_count_;
   probe_.record_writeback(pages);
-  // Only after an acknowledgement by the watchdog can the pages have an earlier WRITE.
-  const std::uint64_t previous_sequence = file_.activities.get_last_sequence() - 1;
-  while (file_.activities.has_activity(Activity::kWriteback, PageRanges(pages), previous_sequence))
-    co_await file_.changed.wait();
   while (true) {
     const Status status =
         co_await read_buffer_waiter_.run_writeback(write_leased_content(file, offset, content), pages);

@@ -203,7 +203,6 @@ Task<Result<std::size_t>> WritePath::apply_write(OpenFile& file, KernelWrite wri
   if (write.is_in_page_cache && write.offset + length <= kMaxFileSize) {
     cached_write = file_.start_activity(Activity::kCachedWrite, written_pages);
     file_.add_writable_pages(written_pages);
-    co_await file_.wait_for_acknowledged_writeback(PageRanges(written_pages));
     const Status status = co_await check_cached_write(write, is_extending);
     if (!status) {
       const ActivityGuard change = file_.start_activity(Activity::kChange, written_pages);
@@ -303,7 +302,6 @@ Task<> WritePath::unmap_last_page() {
 Task<Result<Attributes>> WritePath::apply_truncation(Task<Result<Attributes>> truncation,
                                                      std::uint64_t size) {
   const ActivityGuard blocked_writeback = file_.start_activity(Activity::kTruncation, get_pages(0));
-  co_await file_.wait_for_acknowledged_writeback();
   if (size > file_.get_size()) SHOAL_CO_TRY(co_await growth_.prepare_growing_truncation());
   const ActivityGuard change = file_.start_activity(Activity::kChange, get_pages(size));
   // After a reply that raises its size, the kernel discards the new range with the stores made meanwhile.

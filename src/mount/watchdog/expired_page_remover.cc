@@ -21,10 +21,8 @@ void ExpiredPageRemover::update_locked_pages(const WatchdogEntry& entry) {
   update_time_ = loop_.now();
   blocked_call_count_ = 0;
   locked_pages_.clear();
-  for (const PageRequest& request : list_page_requests(requests_, mount_device_)) {
-    if (!request.is_writeback)
-      locked_pages_[request.node_id] += PageRange(request.offset, request.offset + request.length);
-  }
+  for (const PageRead& read : list_unanswered_reads(requests_, mount_device_))
+    locked_pages_[read.node_id] += PageRange(read.offset, read.offset + read.length);
   std::ignore = kernel_.queue_marker(entry.node_id, kFirstMarkerId - 1);
 }
 

@@ -21,20 +21,18 @@ Value load_unaligned(const char* address) {
   return value;
 }
 
-std::optional<PageRequest> parse_page_request(const char* message) {
-  const auto header = load_unaligned<fuse_in_header>(message);
-  if (header.opcode == FUSE_READ) {
-    const auto body = load_unaligned<fuse_read_in>(message + sizeof(header));
-    if ((body.read_flags & FUSE_READ_LOCKOWNER) == 0)
-      return PageRequest{header.unique, header.nodeid, body.fh,
-                         body.offset,   body.size,     /*is_writeback=*/false};
-  } else if (header.opcode == FUSE_WRITE) {
-    const auto body = load_unaligned<fuse_write_in>(message + sizeof(header));
-    if ((body.write_flags & FUSE_WRITE_CACHE) != 0)
-      return PageRequest{header.unique, header.nodeid, body.fh,
-                         body.offset,   body.size,     /*is_writeback=*/true};
-  }
-  return std::nullopt;
+std::optional<PageRead> parse_page_read(const char* request) {
+  const auto header = load_unaligned<fuse_in_header>(request);
+  if (header.opcode != FUSE_READ) return std::nullopt;
+  const auto body = load_unaligned<fuse_read_in>(request + sizeof(header));
+  if ((body.read_flags & FUSE_READ_LOCKOWNER) != 0) return std::nullopt;
+  return PageRead{header.nodeid, body.offset, body.size};
+}
+
+bool is_page_writeback(const char* request) {
+  return load_unaligned<fuse_in_header>(request).opcode == FUSE_WRITE &&
+         (load_unaligned<fuse_write_in>(request + sizeof(fuse_in_header)).write_flags & FUSE_WRITE_CACHE) !=
+             0;
 }
 
 bool is_sentinel_writeback(const fuse_in_header& header) {
@@ -48,7 +46,7 @@ void fail_request(int device, std::uint64_t request_id, int error_number) {
 
 }  // namespace
 
-std::vector<PageRequest> list_page_requests(SharedRequests& shared, int device) {
+std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device) {
   while (shared.forwarded_size - shared.consumed_size + kRequestBufferSize <= SharedRequests::kRingSize) {
     char* request = &shared.ring[shared.forwarded_size % SharedRequests::kRingSize];
     shared.drain_deadline = read_monotonic_clock() + 1s;
@@ -60,18 +58,18 @@ std::vector<PageRequest> list_page_requests(SharedRequests& shared, int device) 
     shared.forwarded_size += size;
   }
   shared.drain_deadline = MonotonicTime();
-  std::vector<PageRequest> requests;
+  std::vector<PageRead> reads;
   for (std::uint64_t offset = shared.consumed_size; offset != shared.forwarded_size;) {
-    const char* message = &shared.ring[offset % SharedRequests::kRingSize];
-    if (const std::optional<PageRequest> request = parse_page_request(message)) requests.push_back(*request);
-    offset += load_unaligned<fuse_in_header>(message).len;
+    const char* request = &shared.ring[offset % SharedRequests::kRingSize];
+    if (const std::optional<PageRead> read = parse_page_read(request)) reads.push_back(*read);
+    offset += load_unaligned<fuse_in_header>(request).len;
   }
   for (const SharedRequests::Slot& slot : std::span(shared.slots).first(shared.slot_count)) {
     const std::uint64_t request_id = slot.request_id;
-    const PageRequest request = slot.request;
-    if (request_id != 0 && slot.request_id == request_id) requests.push_back(request);
+    const PageRead read = slot.read;
+    if (request_id != 0 && read.length != 0 && slot.request_id == request_id) reads.push_back(read);
   }
-  return requests;
+  return reads;
 }
 
 void fail_listed_requests(const SharedRequests& shared, int device) {
@@ -131,34 +129,19 @@ ssize_t RequestReader::read_next_request(std::span<char> buffer) {
   return -1;
 }
 
-bool RequestReader::try_convert_page_copy(char* message) const {
-  static_assert(sizeof(fuse_notify_retrieve_in) == sizeof(fuse_write_in));
-  auto header = load_unaligned<fuse_in_header>(message);
-  if (header.opcode != FUSE_NOTIFY_REPLY) return false;
-  const auto slot_index = slot_indexes_.find(header.unique - kFirstPageCopyId);
-  const auto copy = load_unaligned<fuse_notify_retrieve_in>(message + sizeof(header));
-  if (slot_index == slot_indexes_.end() || copy.size == 0) return false;
-  header.opcode = FUSE_WRITE;
-  const fuse_write_in body{.fh = shared_.slots[slot_index->second].request.handle_id,
-                           .offset = copy.offset,
-                           .size = copy.size,
-                           .write_flags = FUSE_WRITE_CACHE};
-  std::memcpy(message, &header, sizeof(header));
-  std::memcpy(message + sizeof(header), &body, sizeof(body));
-  return true;
-}
-
 ssize_t RequestReader::read_request(std::span<char> buffer) {
   const ssize_t size = read_next_request(buffer);
-  if (size <= 0 || try_convert_page_copy(buffer.data())) return size;
-  const std::optional<PageRequest> request = parse_page_request(buffer.data());
-  if (!request || slot_indexes_.size() == shared_.slots.size()) return size;
+  if (size <= 0) return size;
+  const std::optional<PageRead> read =
+      is_page_writeback(buffer.data()) ? PageRead{} : parse_page_read(buffer.data());
+  if (!read || slot_indexes_.size() == shared_.slots.size()) return size;
   if (free_slot_indexes_.empty()) free_slot_indexes_.push_back(shared_.slot_count++);
   const std::size_t index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
-  slot_indexes_[request->request_id] = index;
-  shared_.slots[index].request = *request;
-  shared_.slots[index].request_id = request->request_id;
+  const std::uint64_t request_id = load_unaligned<fuse_in_header>(buffer.data()).unique;
+  slot_indexes_[request_id] = index;
+  shared_.slots[index].read = *read;
+  shared_.slots[index].request_id = request_id;
   return size;
 }
 

@@ -1,7 +1,7 @@
-// Lets the watchdog find the READs and WRITEs that keep pages in the kernel (journal/kernel-limits.md).
+// Lets the watchdog find the READs that keep pages locked (journal/kernel-limits.md).
 //
 // Both processes share one open FUSE device, so the mount can answer a request that the watchdog has read.
-// The mount lists those that it has read. The watchdog finds the others by emptying the kernel's queue,
+// The mount lists the READs that it has read. The watchdog finds the others by emptying the kernel's queue,
 // and forwards its requests to the mount. Order: a request that the mount reads during a drain can overtake
 // forwarded ones, unless it answers one of the mount's retrievals.
 #pragma once
@@ -21,18 +21,13 @@ namespace shoal {
 
 // The ids of the mount's retrievals are smaller.
 constexpr std::uint64_t kFirstMarkerId = std::uint64_t{1} << 62;
-// Added to the id of a WRITE, it gives that of a retrieval of its pages; see writeback_acknowledger.h.
-constexpr std::uint64_t kFirstPageCopyId = std::uint64_t{1} << 60;
 constexpr std::size_t kRequestBufferSize = 2 * kMiB;
 
-// A READ into the page cache, or a WRITE of modified pages.
-struct PageRequest {
-  std::uint64_t request_id;
+// A READ into the page cache.
+struct PageRead {
   std::uint64_t node_id;
-  std::uint64_t handle_id;
   std::uint64_t offset;
-  std::uint32_t length;
-  bool is_writeback;
+  std::uint64_t length;
 };
 
 // In memory that both processes share. It is zero at first.
@@ -41,7 +36,7 @@ struct SharedRequests {
 
   struct Slot {
     std::atomic<std::uint64_t> request_id;  // 0 if the slot is unused.
-    PageRequest request;
+    PageRead read;                          // Empty for a WRITE of modified pages.
   };
 
   std::atomic<std::size_t> slot_count;
@@ -54,7 +49,7 @@ struct SharedRequests {
 };
 
 // For the watchdog. The caller must then queue a request, which wakes the mount.
-std::vector<PageRequest> list_page_requests(SharedRequests& shared, int device);
+std::vector<PageRead> list_unanswered_reads(SharedRequests& shared, int device);
 // For the watchdog, once the mount has ended. These fail requests with ENOTCONN.
 // Fails the forwarded requests, and those of the page cache that the mount has read, but no sentinel's
 // SETATTR.
@@ -78,8 +73,6 @@ class RequestReader {
 
  private:
   ssize_t read_next_request(std::span<char> buffer);
-  // Returns true if `message` has the pages of an unanswered WRITE. It is then a WRITE of those pages.
-  bool try_convert_page_copy(char* message) const;
   [[nodiscard]] bool is_draining() const;
 
   SharedRequests& shared_;

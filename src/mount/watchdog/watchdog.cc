@@ -20,7 +20,6 @@
 #include "mount/syncfs/unmount_responder.h"
 #include "mount/watchdog/append_blocker.h"
 #include "mount/watchdog/expired_page_remover.h"
-#include "mount/watchdog/writeback_acknowledger.h"
 
 namespace shoal {
 
@@ -29,7 +28,6 @@ struct Watchdog::SharedMemory {
   dev_t file_system_device;
   // Set before the watchdog finds every entry unused, and read after the mount has filled one.
   std::atomic<bool> needs_wakeup;
-  std::atomic<bool> acknowledges_writeback;
   std::atomic<std::size_t> entry_count;
   std::array<WatchdogEntry, std::size_t{1} << 22> entries;
   SharedRequests requests;
@@ -182,7 +180,6 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
     removals[index].padding_removed = std::max(removals[index].padding_removed, expiry_time);
   };
   AppendBlocker blocker(loop, kernel, memory.file_system_device);
-  WritebackAcknowledger acknowledger(kernel, memory.requests, mount_device);
   TaskScope tasks;
   wake_mount(kernel, memory);
   for (std::size_t index = 0; index < memory.entry_count; ++index)
@@ -210,9 +207,6 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       tasks.spawn(run_bisection(index, expiry_time));
       if (use.has_writable_lease) tasks.spawn(run_padding_removal(index, expiry_time));
     }
-    if (age >= kAcknowledgementDelay && removal.finished != expiry_time && use.has_writable_lease &&
-        memory.acknowledges_writeback)
-      acknowledger.add_entry(entry);
     if (age < kSizeGracePeriod) return;
     entry.has_blocked_appends =
         blocker.is_blocking_appends(entry.inode_id) &&
@@ -232,7 +226,6 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       if (now >= expiry_time) handle_expiry(index, expiry_time, now - expiry_time);
       delay = std::min(delay, expiry_time - now);
     }
-    acknowledger.acknowledge_writeback(now);
     spawn_batches(tasks, std::exchange(due_removals, {}),
                   std::bind_front(std::cref(run_removals), std::ref(tasks)));
     spawn_batches(tasks, std::exchange(due_raises, {}),
@@ -376,8 +369,6 @@ Task<Status> Watchdog::supervise_process(AsioEventLoop& loop) {
 }
 
 void Watchdog::wake_process() const { ::send(socket_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
-
-void Watchdog::enable_writeback_acknowledgement() { memory_->acknowledges_writeback = true; }
 
 SharedRequests& Watchdog::get_shared_requests() const { return memory_->requests; }
 

@@ -48,8 +48,6 @@ struct WatchdogEntry {
   std::atomic<bool> is_marker_queued;
   // An AppendBlocker has held or awaited the inode's lock since before the last expiry of the size.
   std::atomic<bool> has_blocked_appends;
-  // It rises before the watchdog answers a WRITE; see writeback_acknowledger.h.
-  std::atomic<std::uint64_t> acknowledgement_count;
   std::atomic<InodeId> inode_id;
   std::atomic<SizeUse> size_use;
   std::atomic<std::uint64_t> file_size;
@@ -77,8 +75,6 @@ class Watchdog {
   Status start_process(int device, dev_t file_system_device);
   // Replaces the process whenever it ends. Returns only if that fails, and the mount must then end.
   Task<Status> supervise_process(AsioEventLoop& loop);
-  // Call it only if syncfs fails after a kill of the mount, whether or not the kernel has modified pages.
-  void enable_writeback_acknowledgement();
   [[nodiscard]] SharedRequests& get_shared_requests() const;
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);

@@ -7,8 +7,8 @@ import os
 import signal
 import subprocess
 
-# Properties: seconds=20 timeout=170 linux=6.18 needs=loop
-from harness import IS_CONTROL, LocalCluster, get_call_result, require_timing, run_test
+# Properties: seconds=20 timeout=170 linux=6.16
+from harness import IS_CONTROL, LocalCluster, require_timing, run_test
 from harness.page_cache import count_pages
 
 
@@ -31,12 +31,10 @@ def list_violations():
     os.pwrite(output, b"new", 0)
     resumer.stdin.close()
     copy = os.memfd_create("copy")
-    result = get_call_result(os.sendfile, copy, descriptor, 0, 3)
+    os.sendfile(copy, descriptor, 0, 3)
     resumer.wait()
-    if result == "EIO" and not IS_CONTROL:
-        return []  # It reports the lost stores.
     content = os.pread(copy, 3, 0)
-    return [] if content == b"new" else [f"sendfile gave {content} and {result} after the write returned"]
+    return [] if content == b"new" else [f"sendfile gave {content} after the write returned"]
 
 
 run_test(list_violations)

@@ -1,6 +1,6 @@
 """A direct read from another volume fills a page of a shared mapping while the page's removal writes it back.
 
-With --control the page is not removed. With --long-pause the mount is stopped until its watchdog answers the writeback.
+With --control the page is not removed. With --long-pause the mount is stopped for 10 s during that writeback.
 """
 # Properties: seconds=10 timeout=170 variant=long-pause
 import concurrent.futures
