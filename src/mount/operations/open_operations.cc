@@ -37,6 +37,7 @@ Task<Result<fuse_file_info>> FileSystem::add_file_handle(Request& request, NodeI
         ->set_loss_handler(std::bind_front(&FileSystem::report_lost_writes, this, permissions.inode_id));
   }
   info.direct_io = uses_direct_io(flags);
+  if (is_writable(flags)) cache->set_writer(request.get_thread_id());
   if ((flags & O_ACCMODE) == O_RDWR)
     cache->get_remover().get_read_buffer_waiter().add_opener(request.get_thread_id());
   SHOAL_CO_TRY(map_missing_inode(co_await cache->prepare_open(flags, !info.direct_io)));

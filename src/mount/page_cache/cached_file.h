@@ -71,6 +71,7 @@ class CachedFile final : public FileCache, public std::enable_shared_from_this<C
     return sizes_.is_shrinking_thread(thread_id);
   }
   Task<> restore_size_for_appends() { return updater_.restore_size_for_appends(); }
+  void set_writer(pid_t thread_id) { file_.kernel_file.set_writer(thread_id); }
   Task<> wait_for_own_threads() { return sizes_.wait_until_idle(); }
 
   void add_attributes(const Attributes& attributes) override;

@@ -52,6 +52,10 @@ void KernelFile::set_size_use(SizeUse use, std::uint64_t size, PageRange cached_
   watchdog_entry_->cached_end = cached_pages.upper();
 }
 
+void KernelFile::set_writer(pid_t thread_id) {
+  if (watchdog_entry_) watchdog_entry_->writer_thread_id = thread_id;
+}
+
 bool KernelFile::is_size_current_at(MonotonicTime time) const {
   return !watchdog_entry_ || (time - kSizeGracePeriod < expiry_time_ && !has_size_expired());
 }

@@ -36,6 +36,8 @@ class KernelFile {
 
   void set_expiry_time(MonotonicTime expiry_time);
   void set_size_use(SizeUse use, std::uint64_t size, PageRange cached_pages);
+  // The watchdog searches that thread's descriptors first.
+  void set_writer(pid_t thread_id);
   [[nodiscard]] MonotonicTime get_expiry_time() const { return expiry_time_; }
   // True if the watchdog leaves the size alone until `time`.
   [[nodiscard]] bool is_size_current_at(MonotonicTime time) const;

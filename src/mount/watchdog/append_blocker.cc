@@ -5,11 +5,13 @@
 #include <unistd.h>
 
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "mount/kernel/inode_lock.h"
 #include "mount/procfs/process_scan.h"
 #include "mount/procfs/system_call.h"
+#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -19,14 +21,15 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
 constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
 
-using DescriptorPaths = std::map<InodeId, std::filesystem::path>;
-
-// Blocks. Sets the paths of those files for which it finds a descriptor.
-void find_descriptors(dev_t device, DescriptorPaths& paths) {
-  for (const std::filesystem::path& link : list_descriptor_paths()) {
-    const auto [found_device, inode_id] = get_file_id(AT_FDCWD, link);
-    if (found_device == device && paths.contains(inode_id)) paths[inode_id] = link;
+std::vector<std::filesystem::path> list_thread_descriptor_paths(const std::set<pid_t>& thread_ids) {
+  std::vector<std::filesystem::path> paths;
+  for (const pid_t thread_id : thread_ids) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator link(make_thread_file_path(thread_id, "fd"), error), end;
+         link != end; link.increment(error))
+      paths.push_back(link->path());
   }
+  return paths;
 }
 
 bool is_sleeping_in_removexattr(pid_t thread_id) {
@@ -36,14 +39,15 @@ bool is_sleeping_in_removexattr(pid_t thread_id) {
 
 }  // namespace
 
-void AppendBlocker::block_appends(InodeId inode_id, bool has_known_appenders) {
+void AppendBlocker::block_appends(InodeId inode_id, pid_t writer_thread_id, bool has_known_appenders) {
   const std::size_t max_file_count = has_known_appenders ? kMaxFileCount : kMaxOtherFileCount;
   if (const auto entry = attempts_.find(inode_id); entry != attempts_.end()) {
     Attempt& attempt = *entry->second;
     attempt.has_slept_in_call = attempt.has_slept_in_call || is_sleeping_in_removexattr(attempt.thread_id);
   } else if (attempts_.size() < max_file_count) {
     attempts_[inode_id] = std::make_shared<Attempt>();
-    if (searcher_.empty()) searcher_.spawn(run_searches());
+    attempts_[inode_id]->writer_thread_id = writer_thread_id;
+    if (writer_searcher_.empty()) writer_searcher_.spawn(search_writers());
   }
 }
 
@@ -52,21 +56,51 @@ bool AppendBlocker::is_blocking_appends(InodeId inode_id) const {
   return entry != attempts_.end() && entry->second->has_slept_in_call && entry->second->thread_id != 0;
 }
 
-Task<> AppendBlocker::run_searches() {
+Task<AppendBlocker::DescriptorPaths> AppendBlocker::find_descriptors(DescriptorPaths paths,
+                                                                     PathLister list_paths) {
+  const auto found_paths = std::make_shared<DescriptorPaths>(std::move(paths));
+  const std::function<int()> search = [device = device_, found_paths, list_paths] {
+    for (const std::filesystem::path& link : list_paths()) {
+      const auto [found_device, inode_id] = get_file_id(AT_FDCWD, link);
+      if (found_device == device && found_paths->contains(inode_id)) (*found_paths)[inode_id] = link;
+    }
+    return 0;
+  };
+  co_await kernel_.call(search);
+  co_return std::move(*found_paths);
+}
+
+Task<> AppendBlocker::search_writers() {
   while (true) {
     // The files that expire together share a search.
     co_await sleep_for(loop_, 0ms);
-    const auto paths = std::make_shared<DescriptorPaths>();
+    DescriptorPaths paths;
+    std::set<pid_t> thread_ids;
     for (auto& [inode_id, attempt] : attempts_) {
-      if (std::exchange(attempt->is_queued, false)) paths->try_emplace(inode_id);
+      if (!std::exchange(attempt->is_queued, false)) continue;
+      paths.try_emplace(inode_id);
+      thread_ids.insert(attempt->writer_thread_id);
     }
-    if (paths->empty()) co_return;
-    const std::function<int()> search = [device = device_, paths] {
-      find_descriptors(device, *paths);
-      return 0;
-    };
-    co_await kernel_.call(search);
-    for (const auto& [inode_id, path] : *paths) holders_.spawn(hold_lock(inode_id, path));
+    if (paths.empty()) co_return;
+    const PathLister list_paths = std::bind_front(list_thread_descriptor_paths, std::move(thread_ids));
+    paths = co_await find_descriptors(std::move(paths), list_paths);
+    for (const auto& [inode_id, path] : paths) {
+      if (path.empty()) {
+        missing_paths_.try_emplace(inode_id);
+      } else {
+        holders_.spawn(hold_lock(inode_id, path));
+      }
+    }
+    if (process_searcher_.empty()) process_searcher_.spawn(search_processes());
+  }
+}
+
+Task<> AppendBlocker::search_processes() {
+  const PathLister list_paths = list_descriptor_paths;
+  while (!missing_paths_.empty()) {
+    DescriptorPaths paths = std::exchange(missing_paths_, {});
+    paths = co_await find_descriptors(std::move(paths), list_paths);
+    for (const auto& [inode_id, path] : paths) holders_.spawn(hold_lock(inode_id, path));
   }
 }
 

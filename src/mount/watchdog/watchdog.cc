@@ -202,7 +202,7 @@ Task<> check_entries(EventLoop& loop, KernelCaller& kernel, Watchdog::SharedMemo
       }
     }
     if (age < kPreparationDelay) return;
-    if (use.has_writers) blocker.block_appends(entry.inode_id, use.has_appenders);
+    if (use.has_writers) blocker.block_appends(entry.inode_id, entry.writer_thread_id, use.has_appenders);
     if (removal.finished != expiry_time && removal.bisection_started != expiry_time) {
       tasks.spawn(run_bisection(index, expiry_time));
       if (use.has_writable_lease) tasks.spawn(run_padding_removal(index, expiry_time));

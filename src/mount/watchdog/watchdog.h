@@ -49,6 +49,7 @@ struct WatchdogEntry {
   // An AppendBlocker has held or awaited the inode's lock since before the last expiry of the size.
   std::atomic<bool> has_blocked_appends;
   std::atomic<InodeId> inode_id;
+  std::atomic<pid_t> writer_thread_id;  // The last thread that has opened the file for writing.
   std::atomic<SizeUse> size_use;
   std::atomic<std::uint64_t> file_size;
   // No page outside [cached_begin, cached_end) is valid.
