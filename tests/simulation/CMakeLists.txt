@@ -129,6 +129,8 @@ add_rule_test(RecallMovedLeases shared-key-in-moved-slot "${outdated}")
 add_rule_test(RefetchForLateReader overtaken-proxy-grant "${outdated}")
 add_rule_test(WaitForProxyClients dead-proxy-client "${outdated}")
 add_rule_test(RecallInheritedLeases owner-failovers-during-recall "${outdated}")
+add_rule_test(RecallInheritedLeases failovers-of-cut-off-owner "${outdated}")
+add_rule_test(EndLeasesOfSilentOwner failovers-of-cut-off-owner "${outdated}")
 add_rule_test(RecallInheritedProxyClients proxy-failover "${outdated}")
 add_rule_test(WaitOutRemovedProxy removed-proxy-set "${outdated}")
 

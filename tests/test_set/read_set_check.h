@@ -32,8 +32,7 @@ class ReadSetCheck {
     for (const std::string& key : log.keys) {
       const auto covers_key = [&](const KeyRange& range) { return range.begin <= key && key < range.end; };
       SHOAL_CHECK(keys_.contains(key) || std::ranges::any_of(ranges_, covers_key) || is_created_inode(key) ||
-                      is_written_during_move(key) || get_table(key) == Table::kProjectUsage ||
-                      is_read_for_history(key),
+                      is_written_during_move(key) || is_updated_sum(key) || is_kept_blob(key),
                   "a read is outside the read set: key={} {}", escape_name(key), message_.ShortDebugString());
     }
     for (const KeyRange& scanned : log.ranges) {
@@ -59,11 +58,19 @@ class ReadSetCheck {
            (store_.has_failed() || store_.get_records().contains(key));
   }
 
-  // A new version changes the size of its history, and a kept blob adds its own size.
-  [[nodiscard]] bool is_read_for_history(const std::string& key) const {
-    const bool has_history = store_.get_records().lower_bound(make_key(Table::kHistorySize)) !=
-                             store_.get_records().lower_bound(get_prefix_end(make_key(Table::kHistorySize)));
-    return get_table(key) == Table::kHistorySize || (has_history && is_blob_key(key));
+  // A usage row or the size of a history is read only in order to change it.
+  [[nodiscard]] bool is_updated_sum(const std::string& key) const {
+    return (get_table(key) == Table::kProjectUsage || get_table(key) == Table::kHistorySize) &&
+           (store_.has_failed() || store_.get_read_log().written_keys.contains(key));
+  }
+
+  // A blob that a history keeps adds its size to that of the history, and to its index.
+  [[nodiscard]] bool is_kept_blob(const std::string& key) const {
+    const auto is_index_key = [&](const std::string& written_key) {
+      return written_key != key && written_key.ends_with(key);
+    };
+    return is_blob_key(key) &&
+           (store_.has_failed() || std::ranges::any_of(store_.get_read_log().written_keys, is_index_key));
   }
 
   // The MoveChecksum looks up each written key of a slot. A read set cannot name the new ones.
