@@ -18,3 +18,6 @@ So a copy directly after the program's end succeeds. The refusal is logged, beca
 | The dynamic loader is protected too | Its OPEN has the same mark |
 | A change under a page lease is not refused | It can be a writeback, whose stores would be lost |
 | A stopped or cut-off mount refuses nothing | The leader cannot tell it from a dead host |
+
+A second model found no false `ETXTBSY` in 230 copies directly after an exit or a kill, also with locks and mappings on the file. Running scripts, loaded libraries, `rename`, `unlink`,
+`chmod` and `utimensat` gave none either, and a stopped or killed mount delayed the copy by 1.5 s. One kernel would refuse an `execve` during a copy. Here the copy fails, and leaves a partial file.

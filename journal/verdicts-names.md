@@ -13,7 +13,7 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 | `inotify` in a moved directory | `creation-misses-inotify` | Fixed in part | Likewise. Open for a repeated call, and for a name that equals its directory's: both still get a temporary node |
 | A directory's lock | `directory-lock-has-two-holders` | No fix is possible. [A second model](verdicts.md#second-readings) could not refute this argument | `fuse_dir_operations` has no `flock` or `lock`, so the kernel decides without a request. Let two mounts have the directory open, and no lock. A nonblocking lock must succeed on whichever calls first, so both kernels must be ready to grant it, and both do if both call. The token [below](#attempts-to-refute) only exchanges that for a false `EWOULDBLOCK`, which tells a program that another instance runs |
 | `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify` and FIFOs. Open for leases | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
-| `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too, or [the host is cut off](#getcwd-on-a-host-that-is-cut-off). Open if only the mount is stopped | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
+| `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too. Open if only the mount is stopped, or [the host is cut off](#getcwd-on-a-host-that-is-cut-off) | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
 | `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
 | The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination` | Fixed. Open for a destination that only `O_PATH` holds, and [two more cases](#estale-after-a-failed-rename) | Both failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. A destination without a handle keeps the former reply |
 | `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
@@ -33,7 +33,7 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 
 ## `getcwd` on a host that is cut off
 
-No second model has checked this argument. A host is cut off from every server. In history A, another client renames a process's working directory, and the call returns. In B, nothing happens.
+A second model has [refuted](verdicts.md#second-readings) this argument, which omits `ENAMETOOLONG`. A host is cut off from every server. In history A, another client renames a process's working directory, and the call returns. In B, nothing happens.
 The host's processes and kernel have the same state in both, and the rename cannot wait, since the servers cannot tell the host from a dead one.
 
 `getcwd` in `fs/d_path.c` takes no sleeping lock and sends no request, so it cannot be made to wait. It gives the dentry's path, or `ENOENT` if the dentry is unhashed. The old path is wrong in A.

@@ -82,13 +82,13 @@ A time for each set in the inode would mark fewer files after a loss, but would 
 
 | Remainder | Verdict |
 |---|---|
-| The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | No fix is possible. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects |
+| The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | Open: a [second reading](verdicts.md#second-readings) found that these histories permit an error. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects |
 | A dropped truncation of chunks, or the prefix of a short write | Open. Those requests carry no clock |
 | The set that had the clock was drained, or lost it too | Open for a drain: the record does not move. Two losses can leave no record |
 
 ## A block that an earlier release has emptied
 
-No fix is possible for the mark of such an intact file. No second model has tried to refute this. Under an earlier release, a chunk on set S ends before block B.
+No fix is possible for the mark of such an intact file. A second model could not refute this. Under an earlier release, a chunk on set S ends before block B.
 
 1. A write to B maps the block, and fails before it reaches S. S is later revived from a member that has every entry.
 2. That write succeeds on two members of S, and S is revived from the third.

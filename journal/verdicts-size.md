@@ -13,8 +13,8 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | A stalled `chmod` restores an old size on a mount without a path | `stalled-chmod-restores-old-size` | Fixed | The append is acknowledged only after a proof and another raise |
 | Invisible callers leave a shrunk file unreadable | `unreachable-file-fails-cached-reads`, `hidden-link-leaves-file-unreadable` | Fixed | Their GETATTR no longer changes the size |
 | Zeros at an end that another client extends | `append-overtakes-reader-of-last-page` | Fixed if the page can be evicted | The test checks the wait for a reference, and fails without the fix. A reader that stays preempted for over 200 ms [still gets zeros](kernel-size.md#reproducing-the-zeros), which is open |
-| Zeros at an end that the same mount extends | None | No fix is possible for a reader outside the mount's PID namespace ([below](#a-page-that-the-kernel-has-removed)). Otherwise open | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
-| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | The same after a truncation or an `mmap`. Open for a page that is still cached | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs. An internal cached write would not be exact either: with direct handles, `fuse_file_mmap` and `fuse_direct_io` invalidate the page that it would update. So the eviction's timeout still counts as success |
+| Zeros at an end that the same mount extends | None | Open. The argument [below](#a-page-that-the-kernel-has-removed) was refuted for this case | `fuse_direct_io` removes the page before it sends the WRITE, and then raises the size. `filemap_splice_read` sends no request for a valid page, so the mount cannot tell whether a reader has it. Refusing the page would end the zeros, but fail `mmap` after `write` |
+| The same if the page is mapped or in a pipe, or after a truncation | `sendfile-returns-padding` | No fix is possible after a truncation, for a reader outside the mount's PID namespace. Otherwise open | `mapping_evict_folio` refuses a mapped page, and a shrink invalidates the page itself. The two remedies harm ordinary programs. An internal cached write would not be exact either: with direct handles, `fuse_file_mmap` and `fuse_direct_io` invalidate the page that it would update. So the eviction's timeout still counts as success |
 | The position after an append that another overtakes | `append-position-omits-remote-append` | No fix is possible | `fuse_direct_io` adds the reply's count to the offset that it read before any request. The only other reply is an error, which would fail every shared log |
 | `SEEK_END` waits for a page until the watch has expired | `stalled-lseek-uses-unknown-size` | Fixed | The kernel discards the reply for every changed file that has had pages, so the caller removes none |
 | It is preempted for that long | None | No fix is possible | `fuse_file_llseek` reads `i_size` after the reply, at any later time, and `filemap_splice_read` needs that field raised |
@@ -29,7 +29,7 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 
 ## A page that the kernel has removed
 
-No second model has checked this form of the argument. It concerns `sendfile` through the page cache: with a cached handle, and with a direct one on Linux 6.1 and 7.3.
+By a [second reading](verdicts.md#second-readings), this argument holds only for a truncation. It concerns `sendfile` through the page cache: with a cached handle, and with a direct one on Linux 6.1 and 7.3.
 In 6.12.124, `fuse_splice_read` copies through direct I/O for a direct handle, which has no such race.
 
 A file has one byte. The mount has answered the READ of its page P, and the kernel has removed P by itself: in `fuse_file_mmap` or `fuse_direct_io` of a direct handle, or for a smaller size.

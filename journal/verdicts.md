@@ -25,7 +25,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
 | A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
 | *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
-| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Fixed for a dropped overwrite of a large file. No fix if its own set dropped only its end. Open for a truncation, a short write and a drained witness | [recovery](verdicts-recovery.md#confirmations) |
+| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Fixed for a dropped overwrite of a large file. Open if its own set dropped only its end, and for a truncation, a short write and a drained witness | [recovery](verdicts-recovery.md#confirmations) |
 | *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
 | *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
@@ -44,12 +44,12 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A stall loses stores before Linux 6.16 | Fixed | [size](verdicts-size.md) |
 | A split call overlaps a write | Fixed for writes. No bug for reads. Open for an asynchronous or untraceable write, and one after it | [calls](verdicts-calls.md), [bug-unmapped-ring-fails-aio.md](bug-unmapped-ring-fails-aio.md) |
 | A stopped mount serves old pages | No fix if its watchdog is frozen too. Otherwise open | [size](verdicts-size.md), [fenced-stores.md](fenced-stores.md) |
-| Zeros at a growing end | Fixed if the page can be evicted. No fix if the kernel has removed it and the reader is in another PID namespace (no second reading yet). Otherwise open | [size](verdicts-size.md) |
+| Zeros at a growing end | Fixed if the page can be evicted. No fix if a truncation has removed it and the reader is in another PID namespace. Otherwise open | [size](verdicts-size.md) |
 | A shrinking thread is preempted | Fixed | [size](verdicts-size.md) |
 | A truncation overtakes a stalled write | Fixed. Open for a locked page and a cached write | [size](verdicts-size.md) |
 | A read overlaps a write or truncation | Fixed for old bytes. No bug for mixed reads and a short `sendfile`. Open for a `sendfile` of 0 bytes at the old size | [calls](verdicts-calls.md) |
 | Directory locks, `inotify`, leases and FIFOs | No bug for `inotify` and FIFOs. No fix for a directory's lock. Open for leases | [names](verdicts-names.md) |
-| Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host, a locked parent, or `getcwd` on a host that is cut off (no second reading yet). Otherwise open | [names](verdicts-names.md) |
+| Directories are renamed while in use | Fixed for a stalled rename and a late revalidation. A clear error for an unsearchable path without mounts. No fix for a frozen host or a locked parent. Otherwise open | [names](verdicts-names.md) |
 | `/proc` shows a file as deleted | No fix for a new file. Fixed after a failed `rename`, but open for a destination that only `O_PATH` holds, a second lost race and a caller in another PID namespace | [names](verdicts-names.md) |
 | The position or size after an append or stall | Fixed for a privileged mount without a path, and for an `lseek` that waits for a page. No fix for the position, a preemption and `RWF_NOAPPEND`. Otherwise open | [size](verdicts-size.md), [calls](verdicts-calls.md) |
 | Old times of a wide directory | Fixed | [names](verdicts-names.md) |
@@ -60,7 +60,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | `int $0x80` | Fixed | [names](verdicts-names.md) |
 | Read-ahead keeps a closed file's lock | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
-| A running program is overwritten | A clear error. No fix while its mount is cut off. Open beside a writable mapping | [running-programs.md](running-programs.md) |
+| A running program is overwritten | A clear error. No fix for the missing `ETXTBSY` while its mount is cut off. Open for the new bytes that it then runs, and beside a writable mapping | [running-programs.md](running-programs.md) |
 | *New:* `inotify` reports an internal `open` | Fixed for a watch of the root. Open for one of the file, or with a locked root | [size](verdicts-size.md) |
 | *New:* permissions of an untraceable caller | No bug for `access` and a sticky directory. A clear error for `fchmod`. Fixed in part for `chown`. Otherwise open | [names](verdicts-names.md) |
 
@@ -84,6 +84,12 @@ A model that had written none of these verdicts tried to refute them, by reading
 | No fix for a directory's lock | The mount holds the local lock, and releases it for a waiter in `/proc/locks` once it has the volume's | Stands. That suits blocking calls, but `LOCK_NB` would fail on a free lock, and OPENDIR does not show which call follows. `flock` reaches `locks_lock_file_wait` without the mount, so no error is possible |
 | A former owner's sticky removal is no bug | Read `vfs_unlink`. A caller in another PID namespace also removed or renamed a file after a remote `chown` had returned | Stands: `may_delete` precedes the inode's lock, and all 100 later calls gave `EPERM` |
 | Dropped stores to cached holes are no bug | Ran the same stores on a full ext4, and read P1 to P6 | Refuted for ext4, which raises `SIGBUS` at the store and drops nothing. Stands by fsync(2) alone. P1 needs a successful sync, and P3 an acknowledged operation, which a store is not. The known issue stays |
+| No fix for `getcwd` on a host that is cut off | Read the system call in Linux 6.12 | Refuted: it has a third result, `ENAMETOOLONG` for a path over `PATH_MAX`. The running mount could move its root's subdirectories below a longer path, as it moves renamed ones, which keeps the mounts below them. Not built |
+| No fix for zeros from a page that the kernel has removed | Read `filemap_splice_read` and `fuse_splice_read`, and asked who chooses each removal | Refuted for `mmap` and `write`: they remove the page only for a direct handle, which the mount chooses. Stands after a truncation |
+| A short `sendfile` at the old size is no bug | Read `filemap_splice_read` | Stands: the bytes are right, and the caller continues at the returned count |
+| No fix for a program that is overwritten while its mount is cut off | Looked for an error at the program instead of the writer | Stands for `ETXTBSY`. Refuted for running the new bytes: the mount knows of the executed handle and later of the new version, so it could fail the file's page faults |
+| No fix if a confirmed set dropped only the end of a write | Applied the result for two damaged last writes | Refuted: the equal histories exclude a repair, but not an error. The inode records the unfinished write, and a mark gives the same clear error as for an emptied block |
+| No fix for the mark of a block that an earlier release has emptied | Looked for a record that differs between the two histories, in the argument only | Stands. The result is a clear error |
 
 ## Changed tests
 
@@ -105,3 +111,9 @@ A model that had written none of these verdicts tried to refute them, by reading
 | `checker.cc`: `SIGBUS` until a load succeeds | It was weaker: a permanent `SIGBUS` passed. It must now end within 45 s of that word's first one |
 | `request_count.cc`: the chunk sweep | As strict for lookups: only a server's unleased `get_permissions` and `confirm_missing_inode` are newly omitted |
 | `flip-bits` repeats an `Incomplete` scrub | As strict: `Damaged` takes precedence and is not repeated, and the last scrub must be complete |
+| `fenced-mount-serves-lost-stores` | Its former assertion and marker are restored, with the [revert](fenced-stores.md) |
+| `running-program-can-be-overwritten` | Stricter: four changes must give `ETXTBSY`, the content must stay, and 20 copies after an exit must succeed. It now runs as root, which has no exemption |
+| `deposed-owner`, `owner-failovers-during-recall`, `failovers-of-cut-off-owner` | As strict: without its rule, each fails for 20 of 20 seeds. The last now has rule tests. `ProxyTestBed` allows less time |
+| `failover-restarts-wait-for-failed-proxy` | By arithmetic it still detects a restarted wait, which takes 7.8 s against a limit of 6.8 s. The shorter term is safe: a proxy ends its clients' leases one client term before its own, whatever that is |
+| `TestBed`'s client has no read cache | As strict: it reads from the servers as it did before that cache. The other clients keep theirs |
+| `ReadSetCheck`: usage rows, history sizes and blobs | It was weaker: any read of those passed. A sum must now be written by the same command, and a blob must enter the history's index |
