@@ -150,6 +150,15 @@ std::vector<path> list_process_paths(dev_t device) {
 
 std::vector<path> list_descriptor_paths() { return expand_pattern("/proc/[0-9]*/fd/*"); }
 
+std::vector<path> list_thread_descriptor_paths(const std::set<pid_t>& thread_ids) {
+  std::vector<path> paths;
+  for (const pid_t thread_id : thread_ids) {
+    std::ranges::move(expand_pattern(make_thread_file_path(thread_id, "fd/*").c_str()),
+                      std::back_inserter(paths));
+  }
+  return paths;
+}
+
 std::vector<path> parse_mount_points(std::istream& text, dev_t device) {
   return list_mount_points(parse_mount_records(text), device);
 }

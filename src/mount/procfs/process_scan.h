@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <iosfwd>
 #include <map>
+#include <set>
 #include <vector>
 
 namespace shoal {
@@ -29,6 +30,7 @@ ProcessUses scan_processes(dev_t device, ScanScope scope);
 std::vector<std::filesystem::path> list_process_paths(dev_t device);
 // Returns the path in /proc of every descriptor.
 std::vector<std::filesystem::path> list_descriptor_paths();
+std::vector<std::filesystem::path> list_thread_descriptor_paths(const std::set<pid_t>& thread_ids);
 
 // `text` is the content of /proc/ID/mountinfo. Returns the mount points on `device`, relative to its root.
 std::vector<std::filesystem::path> parse_mount_points(std::istream& text, dev_t device);

@@ -11,7 +11,6 @@
 #include "mount/kernel/inode_lock.h"
 #include "mount/procfs/process_scan.h"
 #include "mount/procfs/system_call.h"
-#include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
@@ -20,17 +19,6 @@ constexpr Duration kRetryDelay = 500ms;
 // Each needs a thread of the KernelCaller, and so do the watchdog's other calls.
 constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
 constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
-
-std::vector<std::filesystem::path> list_thread_descriptor_paths(const std::set<pid_t>& thread_ids) {
-  std::vector<std::filesystem::path> paths;
-  for (const pid_t thread_id : thread_ids) {
-    std::error_code error;
-    for (std::filesystem::directory_iterator link(make_thread_file_path(thread_id, "fd"), error), end;
-         link != end; link.increment(error))
-      paths.push_back(link->path());
-  }
-  return paths;
-}
 
 bool is_sleeping_in_removexattr(pid_t thread_id) {
   const std::optional<SystemCall> call = parse_system_call(read_system_call_text(thread_id));
