@@ -73,7 +73,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The replica of {{ $labels.instance }} differs from its group'
-          description: 'Follow "Replace a diverged member" in administration.md.'
+          description: 'Follow "Replace a diverged member" in recovery.md.'
       - alert: ShoalCorruptionRepaired
         expr: time() - shoal_last_repair_timestamp_seconds < 24 * 3600
         labels: {severity: warning}

@@ -1,4 +1,4 @@
-// Checks every invariant of a volume, which may be in use, and changes nothing. docs/fsck.md lists them.
+// Checks every invariant of a volume, which may be in use, and changes nothing. See docs/recovery.md.
 #pragma once
 
 #include "tools/admin/admin_client.h"

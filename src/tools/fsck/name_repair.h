@@ -1,4 +1,4 @@
-// Repairs the names that a revival has separated from their inodes. docs/fsck.md lists the repairs.
+// Repairs the names that a revival has separated from their inodes. docs/recovery.md lists the repairs.
 #pragma once
 
 #include "routing/repair_request.h"

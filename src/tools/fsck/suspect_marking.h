@@ -1,4 +1,4 @@
-// Marks the files whose records show that they may have lost data. docs/fsck.md lists the rules.
+// Marks the files whose records show that they may have lost data. docs/recovery.md lists the rules.
 #pragma once
 
 #include "client/session.h"

@@ -184,7 +184,7 @@ class Cluster(Volume):
         require_within(lambda: self.run_admin(*arguments, is_quiet=True).returncode == 0, 60, "the revival")
 
     def restart_store_empty(self):
-        """Steps 1 and 2 of the restore procedure in docs/administration.md."""
+        """Steps 1 and 2 of the restore procedure in docs/recovery.md."""
         for node in self.list_nodes("config-server"):
             node.erase_disk()
         for node in self.list_store_members():

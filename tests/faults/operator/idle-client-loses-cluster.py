@@ -1,4 +1,4 @@
-"""Retires all three servers one by one, as docs/deployment.md says, while a mount and a library client are idle.
+"""Retires all three servers one by one (docs/administration.md) while a mount and a library client are idle.
 
 With --control, both read a file after each step.
 """
