@@ -27,7 +27,7 @@ The leader's loop decrypts each byte once and encrypts it twice. That took 2.3 t
 
 That is 64% to 87% of the rate of 16 clients, and misses the target of 90%. Much of the loss is in the first 2 to 3 s, in which
 the clients create their files, generate 1.5 GiB on four threads and connect to the followers. With 12,000 clients the share
-was 54% and 69%. [Admission](../docs/admission.md#measurements) has the current figures. No run was on an idle machine.
+was 54% and 69%. [Admission](component-figures.md#admission) has the current figures. No run was on an idle machine.
 
 A leader was paused under 12,000 clients with files of 200 KB. Its successor was elected 0.37 s later and stayed, and 0.9% of the
 writes were sent again.

@@ -1,5 +1,5 @@
 // With the option directory_cache, lets the kernel use the attributes and ACLs of leased directories without
-// a request (docs/kernel-cache.md).
+// a request (docs/caching.md).
 //
 // Invariants:
 // - Only a GETATTR reply has a timeout. An invalidation makes the kernel discard such a reply, and needs no
