@@ -22,7 +22,14 @@ WorkerPool::~WorkerPool() {
 }
 
 void WorkerPool::submit(Callback work, Callback on_complete) {
-  Job job{std::move(work), std::move(on_complete)};
+  submit_job({std::move(work), std::move(on_complete)});
+}
+
+void WorkerPool::submit_detached(Callback work) {
+  submit_job({std::move(work), nullptr, /*is_detached=*/true});
+}
+
+void WorkerPool::submit_job(Job job) {
   std::unique_lock lock(mutex_);
   if (threads_.size() < std::min(max_thread_count_, busy_thread_count_ + jobs_.size() + 1))
     try_start_thread();
@@ -46,7 +53,10 @@ void WorkerPool::try_start_thread() {
 
 void WorkerPool::run_job(Job job) {
   job.work();
-  if (job.on_complete) loop_.post_from_other_thread([job = std::move(job)]() mutable { job.on_complete(); });
+  if (job.is_detached) return;
+  loop_.post_from_other_thread([job = std::move(job)]() mutable {
+    if (job.on_complete) job.on_complete();
+  });
 }
 
 void WorkerPool::run_thread(std::list<Thread>::iterator thread) {

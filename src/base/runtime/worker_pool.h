@@ -25,15 +25,18 @@ class WorkerPool {
 
   // Runs `work` on a pool thread, then `on_complete` on the loop. Both are destroyed on the loop.
   // If the pool has no thread and cannot start one, `work` runs before this returns.
-  // Without `on_complete`, the loop is not woken, and `work` is destroyed on the thread that has run it.
-  void submit(Callback work, Callback on_complete = nullptr);
+  void submit(Callback work, Callback on_complete);
+  // The same without waking the loop: `work` is destroyed on the thread that has run it.
+  void submit_detached(Callback work);
 
  private:
   struct Job {
     Callback work;
     Callback on_complete;
+    bool is_detached = false;
   };
 
+  void submit_job(Job job);
   void try_start_thread();
   void run_job(Job job);
   void run_thread(std::list<Thread>::iterator thread);

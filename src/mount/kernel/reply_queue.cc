@@ -62,7 +62,8 @@ void ReplyQueue::start_writer_if_needed() {
       pushed_count_ - taken_count_ < (writer_count + 1) * kRepliesPerWriter)
     return;
   ++writer_count_;
-  writers_.submit([this, may_spin = machine_load_.has_spare_core(loop_.now())] { run_writer(may_spin); });
+  writers_.submit_detached(
+      [this, may_spin = machine_load_.has_spare_core(loop_.now())] { run_writer(may_spin); });
 }
 
 bool ReplyQueue::write_next() {
