@@ -71,7 +71,8 @@ Task<> run_and_notify(Task<> task, Notifier& finished) {
 // Servers that do not answer must not keep the process alive, so each step has a timeout from the start.
 class Shutdown {
  public:
-  Shutdown(EventLoop& loop, FileSystem& file_system) : loop_(loop), file_system_(file_system) {}
+  Shutdown(EventLoop& loop, Client& client, FileSystem& file_system)
+      : loop_(loop), client_(client), file_system_(file_system) {}
 
   // Saves the stores to mappings, and then ends the session.
   void start_termination(KernelSession& session, const Status& cause = {}) {
@@ -80,8 +81,10 @@ class Shutdown {
   }
 
   // Call it once the session has ended.
-  Task<Status> close_files() {
+  Task<Status> close_files(KernelSession& session) {
     termination_.cancel_all();
+    TaskScope scope;
+    scope.spawn(refuse_requests(session));
     co_await run_step(file_system_.close_all_files(), kShutdownTimeout, "closing the open files");
     co_return status_ ? file_system_.find_unreported_error() : status_;
   }
@@ -91,6 +94,13 @@ class Shutdown {
     co_await run_step(file_system_.revoke_writable_pages(), kWritebackTimeout,
                       "saving the stores to mappings");
     session.stop_reading();
+  }
+
+  // A running operation can wait for an own thread, and so for a reply to it or to a holder of its locks.
+  // sync ignores errors, so its request must wait until the buffered writes are saved.
+  Task<> refuse_requests(KernelSession& session) {
+    co_await client_.drain_writes();
+    session.refuse_requests();
   }
 
   Task<> run_step(Task<> step, Duration timeout, std::string_view description) {
@@ -107,6 +117,7 @@ class Shutdown {
   }
 
   EventLoop& loop_;
+  Client& client_;
   FileSystem& file_system_;
   std::optional<MonotonicTime> start_time_;
   Status status_;
@@ -147,7 +158,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
        .buffers_writes = options.buffers_writes,
        .access_times = {.is_enabled = options.updates_access_times && !options.is_read_only,
                         .includes_directories = options.updates_directory_access_times}});
-  Shutdown shutdown(loop, file_system);
+  Shutdown shutdown(loop, client, file_system);
   loop.set_termination_handler([&] { shutdown.start_termination(session); });
   Status status = co_await session.mount_file_system(file_system, options);
   if (status) {
@@ -164,7 +175,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     co_await session.wait_until_ended();
     // The next mount may need the port before the remaining operations have finished.
     if (metrics) metrics->start_shutdown();
-    status = co_await shutdown.close_files();
+    status = co_await shutdown.close_files(session);
     loop.get_logger().info("unmounted {}", options.mount_point.string());
   }
   loop.set_termination_handler([] {});

@@ -107,7 +107,7 @@ Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const Mou
   request_reader_.emplace(watchdog_.get_shared_requests(), descriptor);
   reply_queue_.emplace(loop_, descriptor);
   size_reply_guard_.emplace(loop_, watchdog_, descriptor, [this](std::string message) {
-    if (!watch_) return;
+    if (!watch_ || refuses_requests_) return;
     fuse_buf buffer = {.size = message.size(), .mem = message.data()};
     request_flags_ = extract_request_flags(buffer);
     request_flags_.is_repeated = true;
@@ -124,6 +124,11 @@ void KernelSession::stop_reading() {
   watch_.reset();
   initialized_.set_value(make_error(ErrorCode::kIo, "the FUSE connection ended before it was initialized"));
   ended_.set_value(true);
+}
+
+void KernelSession::refuse_requests() {
+  refuses_requests_ = true;
+  watch_ = loop_.watch_descriptor(fuse_session_fd(session_), [this] { read_requests(); });
 }
 
 void KernelSession::configure_connection(fuse_conn_info& connection) {
@@ -167,6 +172,13 @@ void KernelSession::handle_request() {
   if (header->opcode == FUSE_NOTIFY_REPLY) {
     watchdog_.record_marker(header->unique);
     kernel_.handle_retrieved_content({static_cast<const char*>(buffer_.mem), header->len});
+    return;
+  }
+  if (refuses_requests_) {
+    // The kernel ignores the reply to a request that takes none.
+    fuse_out_header reply = {.len = sizeof(reply), .error = -ENOTCONN, .unique = header->unique};
+    iovec part = {&reply, sizeof(reply)};
+    write_reply({&part, 1});
     return;
   }
   if (file_system_->get_sync_barrier().handle_request(*header)) return;

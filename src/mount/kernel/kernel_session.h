@@ -37,6 +37,8 @@ class KernelSession {
   // Returns after an unmount or stop_reading(). Call it once.
   Future<bool> wait_until_ended() { return ended_.get_future(); }
   void stop_reading();
+  // Call it after stop_reading(). Every further request fails, as it does once the process has exited.
+  void refuse_requests();
   // Requests are timed only if this is called. `timer` outlives the session.
   void set_request_timer(RequestTimer& timer) { timer_ = &timer; }
 
@@ -70,6 +72,7 @@ class KernelSession {
   RequestTimer* timer_ = nullptr;
   fuse_session* session_ = nullptr;
   bool receives_syncfs_ = false;
+  bool refuses_requests_ = false;
   fuse_buf buffer_ = {};
   RequestFlags request_flags_;  // Of the request in `buffer_`.
   std::unique_ptr<DescriptorWatch> watch_;
