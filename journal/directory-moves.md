@@ -142,3 +142,15 @@ mount point, and its LOOKUP shows whether it is hidden. Each directory that such
 
 In a stress run, three mounts moved three directories among three parents for 15 s, while four processes worked and renamed inside
 them. Every `getcwd` and `..` was right at the end. Of 757 operations, 3 failed with `ESTALE`, and the slowest took 2.2 s.
+
+## A slow scan outlasts the announcement
+
+`DirectoryMoveTest.WorkingDirectoryFollows` failed in 3 of 266 runs, all in the same three seconds, at a load average of about 200. A move starts with a scan of `/proc`,
+and the leader waits only 1 s for the acknowledgement. The same renames in a loop:
+
+| The mount's `/proc` | Rounds | Rename, median and maximum | Old path from `getcwd` |
+|---|--:|---|---|
+| The whole host | 292 | 0.22 s, 1.5 s | 2, each after a rename of over 1 s, and right 0.4 to 0.6 s later |
+| Its own pid namespace, two minutes later | 186 | 0.05 s, 0.15 s | 0 |
+
+This stays open. The timeout also breaks deadlocks, so a fix needs the mount to report that it is still scanning, through its proxy and the leader to the renaming client.
