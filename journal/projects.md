@@ -16,7 +16,7 @@ An inode gets its project at its creation and keeps it. Usage is then a sum over
 | How a set learns of a full project | It asks: growth needs a reply of the last 2 s | A push from the home, which needs the same timeout for lost pushes |
 | Overshoot | Bounded in time, with earlier reports near the limit | Allowances for each set. They give no overshoot, but an idle or failed set holds headroom that others need, and a failover must recover them |
 | Refusal | Only after a poll of all sets that began after the request arrived | From the last status, which refuses a write just after an `rm` on another set, or while a move is counted twice |
-| Unlinked files | Charged until freed. A write that fits without them waits up to 10 s | Uncharged at the unlink, with which open temporary files escape the quota |
+| Unlinked files | Charged until freed. A write that fits without them waits up to 40 s | Uncharged at the unlink, with which open temporary files escape the quota |
 | A chunk's project | In its record | In its key. Only confined credentials need that, and every read would have to carry the project |
 | The project of an inode away from its entry, and of a parallel rename | The client's guess from the directory, which the entry's step verifies. A wrong guess costs one more attempt | A lookup first, which adds a request |
 | Lost names | A recovery puts them in `/lost+found` with their project | A `lost+found` in each project, whose root may be lost too |
@@ -28,6 +28,9 @@ That one rule covers failovers, moves, drains and new projects.
 
 - "A mount of a project only replaces the root's id." The mount also recognized its own root by the inode number 1, so it could not follow a directory that another client had moved, and gave `ESTALE`.
 - "Usage is exact once a call has returned." The inode of a `mkdir` is stored by a resolution, up to 200 ms later, so `project list` missed it. A set now waits for the earlier intents before it answers.
+  A wait of 400 ms was another guess: a stalled client sends no resolution, and the listing was silently short. The set now starts the recovery, and marks its answer as incomplete if an intent outlasts 2.5 s.
+- "Files are freed 6 s after `rm`, so a write needs to wait only 10 s." A file whose name was looked up through a proxy takes the whole grace period of 34 s, and two mounts with one reader were enough for that.
+  `dd`, `cmp`, `rm`, `dd` then gave `EDQUOT` in an empty project. The wait is now that of a full volume. Its cost: a quota that an open unlinked file fills is reported after 40 s.
 - "Only the destination of a rename needs to check the project." In a parallel rename the client supplies the entry, and one from a listing has no project, so a file could leave its project. The source now verifies it; the simulator shows the escape without `VerifyRenamedProject`.
 
 ## Measurements

@@ -3,6 +3,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/file_cache_rules.h"
 #include "protocol/file_lock_rules.h"
+#include "routing/call_age.h"
 #include "state/namespace/block_map.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/inodes.h"
@@ -16,8 +17,7 @@ constexpr Duration kMaxStatusAge = 2 * kProjectReportPeriod;
 // until the report has been unanswered for kMaxUnansweredDuration.
 constexpr Duration kAnswerTimeout = 250ms;
 constexpr Duration kMaxUnansweredDuration = 10s;
-// Growth that fits once unlinked files are freed waits until its call has this age.
-constexpr Duration kUnlinkedSpaceTimeout = 10s;
+constexpr Duration kMaxWaitPerAttempt = 12s;
 constexpr Duration kUnlinkedSpaceCheckPeriod = 250ms;
 constexpr Duration kMinReportInterval = 10ms;
 // The sets together report before they have used this part of the headroom.
@@ -126,7 +126,7 @@ Task<Status> QuotaGate::wait_and_reserve(ProjectGrowth growth, MonotonicTime cal
   const ProjectReporter::View& view = reporter_.get_view(growth.project_id);
   const MonotonicTime start_time = loop.now();
   for (MonotonicTime min_poll_time = start_time; !try_reserve(growth, reservation);) {
-    if (loop.now() - start_time > kUnlinkedSpaceTimeout + kMaxStatusAge) co_return ErrorCode::kUnavailable;
+    if (loop.now() - start_time > kMaxWaitPerAttempt) co_return ErrorCode::kUnavailable;
     const std::optional<pb::ProjectUsage> usage = find_limited_usage(growth.project_id);
     const auto fits = [&](std::int64_t freed_bytes, std::int64_t freed_files) {
       Headroom headroom(view.status->project(), *usage);
@@ -148,7 +148,7 @@ Task<Status> QuotaGate::wait_and_reserve(ProjectGrowth growth, MonotonicTime cal
         view.status->slot_count() > kSlotCount ||
         view.reported_slot_count != context_.state.get_owned_slots().count_values();
     const bool awaits_removals = fits(usage->unlinked_bytes(), usage->unlinked_files()) &&
-                                 loop.now() - call_start_time < kUnlinkedSpaceTimeout;
+                                 loop.now() - call_start_time < kSpaceWaitTimeout;
     if (!may_count_slots_twice && !awaits_removals) co_return ErrorCode::kQuotaExceeded;
     co_await sleep_for(loop, kUnlinkedSpaceCheckPeriod);
     min_poll_time = loop.now();
