@@ -12,9 +12,8 @@ FILE_COUNT = 8
 def start_cluster(request_timeout):
     compile_program("uring_append.c", "-luring")
     cluster = LocalCluster(3, mount_options="allow_other")
-    cluster.write_client_config(request_timeout, cluster.client_config)
-    cluster.add_mount("first")
-    cluster.add_mount("second")
+    cluster.add_mount("first", config=cluster.write_client_config(request_timeout))
+    cluster.add_mount("second")  # Its default request_timeout outlasts the wait for the first mount's fence.
     return cluster
 
 
