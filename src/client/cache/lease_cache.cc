@@ -39,16 +39,22 @@ const pb::Attributes* LeaseCache::find_shared_attributes(InodeId inode_id) {
   return lease && lease->session->grantor.is_proxy ? &lease->reply.response.outcome().attributes() : nullptr;
 }
 
+std::shared_ptr<ReadLease> LeaseCache::try_read(const LeasedRead& read, bool watches_moves) {
+  watches_moves_ |= watches_moves;
+  std::shared_ptr<ReadLease> lease = find_valid_lease(read);
+  if (!lease) return nullptr;
+  const ReadHistory::Advice advice = history.count_read({read.inode_id, read.name}, router_.get_loop().now());
+  if (advice.is_first_read)
+    history.record_answer(read, lease->reply.response.outcome(), lease->session->grantor.is_proxy);
+  refresh_lease(*lease, advice.is_recurring);
+  return lease;
+}
+
 Task<LeaseCache::Answer> LeaseCache::read(Slot slot, pb::SetRequest request, bool is_hot) {
   LeasedRead read = to_leased_read(request);
+  if (const std::shared_ptr<ReadLease> lease = try_read(read, request.watches_moves()))
+    return make_ready_task(Answer{lease->reply.response.outcome(), true, {lease}});
   const ReadHistory::Advice advice = history.count_read({read.inode_id, read.name}, router_.get_loop().now());
-  watches_moves_ |= request.watches_moves();
-  if (const std::shared_ptr<ReadLease> lease = find_valid_lease(read)) {
-    const pb::Outcome& outcome = lease->reply.response.outcome();
-    if (advice.is_first_read) history.record_answer(read, outcome, lease->session->grantor.is_proxy);
-    refresh_lease(*lease, advice.is_recurring);
-    return make_ready_task(Answer{outcome, true, {lease}});
-  }
   request.set_slot(slot);
   request.set_lease_interest(is_hot ? pb::LEASE_INTEREST_READ : advice.interest);
   request.mutable_lease_request()->set_is_recurring(advice.is_recurring);

@@ -29,6 +29,8 @@ class LeaseCache {
 
   // `request` is a lookup, get_attributes or get_permissions. With `is_hot`, it asks for a lease at once.
   Task<Answer> read(Slot slot, pb::SetRequest request, bool is_hot = false);
+  // The part of read() that needs no request: counts the read and returns its valid lease, or returns null.
+  std::shared_ptr<ReadLease> try_read(const LeasedRead& read, bool watches_moves);
   // Returns the valid lease that answers `read`, or null. Sends nothing.
   std::shared_ptr<ReadLease> find_valid_lease(const LeasedRead& read);
   // Returns the inode's attributes if the session has leased them from a proxy, or null. They may be

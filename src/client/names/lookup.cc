@@ -13,6 +13,13 @@ Task<> fetch_entry_lease(Session& session, Location location) {
   static_cast<void>(co_await fetch_entry(session, location, LookupPurpose::kPrefetch));
 }
 
+Result<Attributes> import_permissions(Session& session, const pb::Outcome& outcome, LeaseRef lease) {
+  SHOAL_TRY(to_status(outcome));
+  Attributes attributes = session.import_attributes(outcome.attributes());
+  attributes.lease = std::move(lease);
+  return attributes;
+}
+
 }  // namespace
 
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
@@ -55,6 +62,13 @@ Task<Result<pb::Attributes>> fetch_attributes(Session& session, InodeId inode_id
                                               LeaseRef* lease) {
   if (const pb::Attributes* leased = is_hot ? nullptr : session.short_leases.find_attributes(inode_id))
     co_return *leased;
+  if (const std::shared_ptr<ReadLease> cached =
+          session.leases.try_read({.inode_id = inode_id, .operation = pb::SetRequest::kGetAttributes},
+                                  session.move_listener != nullptr)) {
+    SHOAL_CO_TRY(to_status(cached->reply.response.outcome()));
+    if (lease != nullptr) *lease = {cached};
+    co_return cached->reply.response.outcome().attributes();
+  }
   pb::SetRequest request;
   request.set_get_attributes(inode_id);
   request.set_watches_moves(session.move_listener != nullptr);
@@ -136,7 +150,11 @@ bool Client::has_leased_attributes(InodeId directory_id) {
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
   if (const pb::Attributes* leased = session_->short_leases.find_attributes(inode_id))
     return make_ready_task<Result<Attributes>>(session_->import_attributes(*leased));
-  return fetch_permissions(inode_id);
+  const std::shared_ptr<ReadLease> lease =
+      session_->leases.try_read({.inode_id = inode_id, .operation = pb::SetRequest::kGetPermissions},
+                                session_->move_listener != nullptr);
+  if (!lease) return fetch_permissions(inode_id);
+  return make_ready_task(import_permissions(*session_, lease->reply.response.outcome(), {lease}));
 }
 
 Task<Result<Attributes>> Client::fetch_permissions(InodeId inode_id) {
@@ -145,11 +163,9 @@ Task<Result<Attributes>> Client::fetch_permissions(InodeId inode_id) {
   request.set_watches_moves(session_->move_listener != nullptr);
   const auto start = session_->short_leases.start_read(request);
   const LeaseCache::Answer answer = co_await session_->leases.read(get_slot(inode_id), std::move(request));
-  SHOAL_CO_TRY(to_status(answer.outcome));
-  if (!answer.is_cached) session_->short_leases.record_attributes(answer.outcome, start);
-  Attributes attributes = session_->import_attributes(answer.outcome.attributes());
-  attributes.lease = answer.lease;
-  co_return attributes;
+  if (!answer.is_cached && to_status(answer.outcome))
+    session_->short_leases.record_attributes(answer.outcome, start);
+  co_return import_permissions(*session_, answer.outcome, answer.lease);
 }
 
 Task<Result<std::vector<std::optional<Attributes>>>> Client::get_many_attributes(
