@@ -21,7 +21,7 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 # Executables get -fPIC too, because they share precompiled headers with libraries.
-add_compile_options(-fPIC -pthread -fno-omit-frame-pointer -ffunction-sections -fdata-sections)
+add_compile_options(-fPIC -fno-plt -pthread -fno-omit-frame-pointer -ffunction-sections -fdata-sections)
 # ccache needs precompiled headers that are equal for equal input.
 add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
 add_link_options(-fuse-ld=lld -Wl,--gc-sections -Wl,--as-needed)

@@ -42,6 +42,6 @@ constexpr std::uint32_t kMaxListingPageSize = 16384;
 constexpr std::uint32_t kEntryPageSize = 4096;
 constexpr int kMaxBatchItemCount = 16384;
 constexpr std::uint32_t kMaxLinkCount = 65000;
-constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;  // All names and values of one inode.
+constexpr std::size_t kMaxExtendedAttributeBytes = 64 * kKiB;  // One value, or the list of names.
 
 }  // namespace shoal
