@@ -387,9 +387,7 @@ Task<> LeaderLocator::watch_for_silence(SetId set_id, SetState& state) {
     }
     MonotonicTime check_time = get_silence_deadline(state);
     if (time >= check_time) {
-      // The followers report a failover, so a client probes a silent leader only after kMaxProbeInterval.
-      const bool defers_probe = !may_use_relays_ && time < state.last_progress + kMaxProbeInterval;
-      const bool needs_search = !(state.is_leader_slow || defers_probe) || !watch_followers(set_id, state);
+      const bool needs_search = !state.is_leader_slow || !watch_followers(set_id, state);
       if (needs_search) start_search(set_id, state);
       check_time = time + (needs_search ? kSilenceLimit / 2 : kSilenceLimit);
     }
