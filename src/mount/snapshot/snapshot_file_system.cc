@@ -106,7 +106,9 @@ fuse_lowlevel_ops SnapshotFileSystem::make_operation_table() {
 
 void SnapshotFileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
   const auto node = nodes_.find(node_id);
-  if (node != nodes_.end() && (node->second->lookup_count -= lookup_count) == 0) nodes_.erase(node);
+  if (node == nodes_.end()) return;
+  node->second->lookup_count -= lookup_count;
+  if (node->second->lookup_count == 0) nodes_.erase(node);
 }
 
 Task<Status> SnapshotFileSystem::look_up_name(Request& request, const Node& parent, std::string name) {
@@ -174,7 +176,8 @@ Task<Status> SnapshotFileSystem::open_node(Request& request, const Node& node, i
 Task<Status> SnapshotFileSystem::read_file(Request& request, const Node& node, std::uint64_t offset,
                                            std::size_t length) {
   SHOAL_CO_ASSIGN(const Bytes content, co_await reader_.read_content(node.inode, offset, length));
-  request.send_reply(fuse_reply_buf, content.view().data(), content.size());
+  const std::string_view data = content.view();
+  request.send_reply(fuse_reply_buf, data.data(), data.size());
   co_return {};
 }
 
