@@ -2,10 +2,11 @@
 
 With --control, the second restore uses the backup without the move.
 """
+import itertools
 import time
 
 # Properties: seconds=50
-from harness import IS_CONTROL, Cluster, require, run_test, wait_until
+from harness import IS_CONTROL, Cluster, block_connections, require, require_timing, run_test, wait_until
 
 
 def restore_store(cluster, backup_path):
@@ -27,11 +28,14 @@ def check_promise():
     time.sleep(2)
     require(cluster.wait_until_healthy(), "set 2 is not healthy")
     cluster.run_checked("backup", "without-move.backup")
-    for node in source_members:
-        node.stop()
+    # The store plans a move only while the source's last heartbeats name a leader, so it must not hear of an election.
+    store_members = cluster.list_store_members()
+    block_connections(itertools.product(source_members, store_members))
+    cluster.stop_nodes(*(node.name for node in source_members))
+    block_connections([])
     cluster.run_checked("rebalance", "resume")
-    time.sleep(5)
-    require(any("new_move_count=1" in node.read_log() for node in cluster.list_store_members()), "no move was recorded")
+    is_move_recorded = wait_until(lambda: any("new_move_count=1" in node.read_log() for node in store_members), 10)
+    require_timing(is_move_recorded, "the source's heartbeats expired before a move was recorded")
     cluster.run_checked("backup", "with-move.backup")
 
     restore_store(cluster, "without-move.backup")
