@@ -313,9 +313,11 @@ TEST_P(PageCacheTest, TheStoresOfAFencedMountAreRefusedAndReported) {
 TEST_P(PageCacheTest, AMountThatIsKilledDuringRecallsEnds) {
   enable_shared_mappings();
   write_file(get_file_path(0), std::string(kPageSize, '\0'));
+  const Mapping is_mapped(FileDescriptor(), kPageSize, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS);
   ChildProcess storing_process([&]() -> int {
     std::ignore = std::signal(SIGBUS, SIG_DFL);
     const Mapping mapping(open_file(first_ / "file", O_RDWR), kPageSize);
+    get_counter(is_mapped, 0) = 1;
     while (true) ++get_counter(mapping, 0);
   });
   const ChildProcess writing_process([&] {
@@ -323,6 +325,7 @@ TEST_P(PageCacheTest, AMountThatIsKilledDuringRecallsEnds) {
     while (::pwrite(file.get(), "x", 1, 8) == 1) continue;
     return 0;
   });
+  while (get_counter(is_mapped, 0) == 0) std::this_thread::sleep_for(1ms);
   std::this_thread::sleep_for(500ms);
   ASSERT_EQ(::kill(get_mount_process(first_), SIGKILL), 0);
   wait_for_process_end(get_mount_process(first_));
