@@ -1,20 +1,14 @@
 """One bit flips in a write of 256 KiB that the leader has cached for a lagging member, which must not store it."""
 # Properties: seconds=10 timeout=170
-import contextlib
-import glob
 
-from harness import Cluster, flip_bit_in_memory, make_content, read_file, require_within, run_test
+from harness import Cluster, flip_bit_in_memory, make_content, require_within, run_test
 
 CONTENT = make_content("/file", 256 * 1024)
 PATTERN = CONTENT[100_000:100_032]
 
 
 def has_stored(node, pattern):
-    for path in glob.glob(node.data_directory + "/segments/*"):
-        with contextlib.suppress(FileNotFoundError):  # The server may have freed the segment.
-            if pattern in read_file(path):
-                return True
-    return False
+    return any(pattern in segment for segment in node.read_segments())
 
 
 def check_content():

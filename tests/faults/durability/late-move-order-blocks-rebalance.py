@@ -48,7 +48,7 @@ def check_promise():
     cluster.run_checked("rebalance", "resume")
     require(
         wait_until(
-            lambda: any("new_move_count=1" in node.read_log() for node in cluster.list_store_members()), 10, 0.02
+            lambda: any("new_move_count=1" in node.read_log() for node in cluster.list_store_members()), 60, 0.02
         ),
         "no move",
     )

@@ -48,6 +48,7 @@ def check_promise():
 
     cluster.run_checked("rebalance", "limit", "8KiB")
     cluster.run_checked("drain-set", source_id)
+    cluster.wait_for_move_start()
     time.sleep(1)
     cluster.stop_nodes(*store_names)
     # The pause only makes the source fail before the holder's next renewal, which is at most 3 s away.

@@ -7,22 +7,11 @@ import sys
 import time
 
 # Properties: seconds=50 variant=flip
-from harness import (
-    IS_CONTROL,
-    Cluster,
-    count_read_results,
-    flip_bit,
-    log,
-    make_content,
-    publish_files,
-    read_file,
-    run_test,
-)
+from harness import IS_CONTROL, Cluster, count_read_results, flip_bit, log, make_content, publish_files, run_test
 
 
 def count_stored_copies(cluster, content):
-    paths = [path for node in cluster.list_nodes("server") for path in glob.glob(node.data_directory + "/segments/*")]
-    return sum(content in read_file(path) for path in paths)
+    return sum(content in segment for node in cluster.list_nodes("server") for segment in node.read_segments())
 
 
 def start_with_read_error(node):

@@ -14,7 +14,6 @@ from harness import (
     log,
     make_content,
     publish_files,
-    read_file,
     require,
     run_test,
     wait_until,
@@ -72,7 +71,7 @@ def check_promise():
     cluster.run_admin("status", "--check", "--servers")
     log("fsck:", *cluster.run_admin("fsck", is_quiet=True).stdout.splitlines()[-1:])
     for node in members:
-        stored = b"".join(read_file(path) for path in glob.glob(node.data_directory + "/segments/*"))
+        stored = b"".join(node.read_segments())
         log(node.name, "stores the content of", sum(make_content(path, SIZE) in stored for path in paths), "files")
 
     for node in sources:

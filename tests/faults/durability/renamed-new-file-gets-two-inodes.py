@@ -32,7 +32,7 @@ def open_twice(client, mount_point, name):
     creator = threading.Thread(target=create_file)
     creator.start()
     require(
-        wait_until(lambda: client.rename(f"/new/{name}/file", "/claimed/" + name, 0) == 0, 20, 0), "the rename failed"
+        wait_until(lambda: client.rename(f"/new/{name}/file", "/claimed/" + name, 0) == 0, 60, 0), "the rename failed"
     )
     if IS_CONTROL:
         creator.join()

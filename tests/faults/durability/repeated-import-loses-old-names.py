@@ -30,14 +30,11 @@ def check_promise():
     survivor, *lost_members = [cluster[name] for name in cluster.start_servers(3)]
     cluster.run_checked("add-servers")
 
-    def has_exported():
-        return any(server.get("exported_bytes") for server in cluster.get_counters()["servers"])
-
     def has_handed_off():
         is_waiting = any("lacks committed changes" in text for text in cluster.get_status().get("warnings", []))
         return is_waiting or cluster.get_set(2)["slot_count"] > 0
 
-    require_within(has_exported, 60, "the start of the move")
+    cluster.wait_for_move_start()
     survivor.stop(signal.SIGTERM)
     cluster.run_checked("rebalance", "limit", 0)
     require_within(has_handed_off, 60, "the handoff")

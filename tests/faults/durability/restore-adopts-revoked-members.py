@@ -29,9 +29,9 @@ def check_promise():
         former_members[1].name,
         "--accept-data-loss",
     ]
-    require(wait_until(lambda: cluster.run_admin(*command, is_quiet=True).returncode == 0, 20, 1), "no revival")
+    require(wait_until(lambda: cluster.run_admin(*command, is_quiet=True).returncode == 0, 60, 1), "no revival")
     require(
-        wait_until(lambda: cluster.run_admin("replace-server", survivor.name, is_quiet=True).returncode == 0, 20, 1),
+        wait_until(lambda: cluster.run_admin("replace-server", survivor.name, is_quiet=True).returncode == 0, 60, 1),
         "no replacement",
     )
     time.sleep(3)

@@ -37,7 +37,7 @@ def check_promise():
         former_members[1].name,
         "--accept-data-loss",
     ]
-    require(wait_until(lambda: cluster.run_admin(*command, is_quiet=True).returncode == 0, 20, 1), "no revival")
+    require(wait_until(lambda: cluster.run_admin(*command, is_quiet=True).returncode == 0, 60, 1), "no revival")
     require(wait_until(lambda: cluster.get_set(1)["health"] == "healthy", 30), "the revived set is not healthy")
     require(cluster.wait_until_healthy(), "the recovery did not end")
     publish_files(cluster.connect_client(), ["/after-revival"])

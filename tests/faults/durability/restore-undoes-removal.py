@@ -17,7 +17,7 @@ def check_promise():
     removed_name = next(name for name in replica_set["servers"] if name != replica_set["leader"])
     spare = next(node for node in cluster.list_nodes("server") if node.name not in replica_set["servers"])
     spare.process.send_signal(signal.SIGSTOP)  # Stands in for a long rebuild.
-    cluster.run_checked("remove-server", removed_name)
+    cluster.run_with_paused_spares([spare], "remove-server", removed_name)
     time.sleep(2)
     cluster.run_checked("backup", "configuration.backup")
     if not IS_CONTROL:

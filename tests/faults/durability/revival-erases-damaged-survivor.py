@@ -8,23 +8,11 @@ import signal
 import time
 
 # Properties: seconds=30
-from harness import (
-    IS_CONTROL,
-    TEST_DIRECTORY,
-    Cluster,
-    flip_bit,
-    log,
-    make_content,
-    publish_files,
-    read_file,
-    require,
-    run_test,
-    wait_until,
-)
+from harness import IS_CONTROL, Cluster, flip_bit, log, make_content, publish_files, require, run_test, wait_until
 
 
 def count_stored_files(cluster, paths):
-    stored = b"".join(read_file(path) for path in glob.glob(TEST_DIRECTORY + "/s*/segments/*"))
+    stored = b"".join(segment for node in cluster.list_nodes("server") for segment in node.read_segments())
     return sum(make_content(path, 4096) in stored for path in paths)
 
 

@@ -21,10 +21,7 @@ def check_promise():
     destination_names = cluster.start_servers(3)
     cluster.run_checked("add-servers")
 
-    def has_exported():
-        return any(server.get("exported_bytes") for server in cluster.get_counters()["servers"])
-
-    require_within(has_exported, 60, "the start of the move")
+    cluster.wait_for_move_start()
     if not IS_CONTROL:
         lost_members = [cluster[name] for name in cluster.list_members()[1:]]
         for node in lost_members:

@@ -6,7 +6,6 @@ instead.
 """
 import glob
 import os
-import shutil
 import signal
 import sys
 import time
@@ -46,7 +45,7 @@ def check_promise():
     store_members = cluster.list_store_members()
     if uses_copies:
         for node in store_members:
-            shutil.copytree(node.data_directory, node.data_directory + ".copy")
+            node.copy_data_directory()
     else:
         store_members[2].stop(signal.SIGTERM)
     first_names = cluster.start_servers(3)

@@ -3,7 +3,6 @@ The administrator then drains two sets. With --control, the first drain is omitt
 """
 # Properties: seconds=80
 import os
-import shutil
 import time
 
 from harness import (
@@ -33,7 +32,7 @@ def check_promise():
     time.sleep(3)
     store_members = cluster.list_store_members()
     for node in store_members:
-        shutil.copytree(node.data_directory, node.data_directory + ".copy")
+        node.copy_data_directory()
     if not IS_CONTROL:
         for arguments in (("drain-set", 3), ("rebalance", "limit", "1MiB"), ("rebalance", "resume")):
             cluster.run_checked(*arguments)

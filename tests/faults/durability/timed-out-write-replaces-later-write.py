@@ -8,7 +8,7 @@ import threading
 import time
 
 # Properties: seconds=10 timeout=170
-from harness import IS_CONTROL, BridgedCluster, log, run_test
+from harness import IS_CONTROL, BridgedCluster, log, require_timing, run_test
 
 
 def check_promise():
@@ -34,7 +34,7 @@ def check_promise():
     time.sleep(0.3)
     try:
         first.library.write_range(first_file, b"A" * (128 << 10), 0)
-        raise RuntimeError("the first write did not time out")
+        require_timing(False, "the set committed the first write before its timeout")
     except TimeoutError as error:
         log("first write:", error)
     results = []

@@ -1,10 +1,12 @@
 """A cluster whose servers the test configures, starts and stops one by one."""
+import contextlib
+import glob
 import os
 import shutil
 import signal
 import subprocess
 
-from .checks import MIB, TEST_DIRECTORY, require, require_within
+from .checks import MIB, TEST_DIRECTORY, require, require_timing, require_within
 from .files import create_disk, read_file, write_settings
 from .network import set_drop_rules
 from .processes import SHOAL, run_shoal
@@ -50,6 +52,21 @@ class Node:
     def erase_disk(self):
         self.stop()
         shutil.rmtree(self.data_directory, ignore_errors=True)
+
+    def copy_data_directory(self):
+        """Creates DIRECTORY.copy. The node is paused meanwhile, because it renames and removes files at any time."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED)
+        shutil.copytree(self.data_directory, self.data_directory + ".copy")
+        self.process.send_signal(signal.SIGCONT)
+
+    def read_segments(self):
+        """Returns the content of each segment file. Omits those that the running node frees meanwhile."""
+        contents = []
+        for path in glob.glob(self.data_directory + "/segments/*"):
+            with contextlib.suppress(FileNotFoundError):
+                contents.append(read_file(path))
+        return contents
 
     def read_log(self):
         return read_file(self.log_path).decode(errors="replace")
@@ -144,12 +161,18 @@ class Cluster(Volume):
             node.start()
         self.write_client_settings()
         names = [node.name for node in nodes]
-
-        def list_live_servers():
-            return {server["name"] for server in self.get_status().get("servers", []) if server["alive"]}
-
-        require_within(lambda: set(names) <= list_live_servers(), 60, f"registration of {names}")
+        require_within(lambda: set(names) <= self.list_live_servers(), 60, f"registration of {names}")
         return names
+
+    def list_live_servers(self):
+        return {server["name"] for server in self.get_status().get("servers", []) if server["alive"]}
+
+    def run_with_paused_spares(self, spares, *arguments):
+        """As run_checked, for a command that needs the nodes `spares` before their last heartbeats expire."""
+        result = self.run_admin(*arguments, is_quiet=True)
+        if result.returncode != 0:
+            require_timing({node.name for node in spares} <= self.list_live_servers(), "a paused spare counts as dead")
+        require(result.returncode == 0, f"shoal {arguments} exited with {result.returncode}: {result.stderr}")
 
     def create_volume(self, server_count, spare_count=0, **start_options):
         self.start_store()

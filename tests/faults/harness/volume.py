@@ -7,7 +7,7 @@ import subprocess
 
 import tomllib
 
-from .checks import MIB, SetupError, log, require, wait_until
+from .checks import MIB, SetupError, log, require, require_within, wait_until
 from .client import Client
 from .files import make_content, read_file, write_settings
 from .mount import Mount
@@ -77,6 +77,14 @@ class Volume:
 
     def wait_until_healthy(self, timeout=60):
         return wait_until(lambda: self.get_status().get("health") == "healthy", timeout, 0.2)
+
+    def wait_for_move_start(self):
+        """Returns once the source of a move has exported bytes."""
+
+        def has_exported():
+            return any(server.get("exported_bytes") for server in self.get_counters()["servers"])
+
+        require_within(has_exported, 60, "the start of the move")
 
     def wait_for_balance(self, timeout):
         return self.run_admin("rebalance", "wait", "--timeout", f"{timeout}s", is_quiet=True).returncode == 0

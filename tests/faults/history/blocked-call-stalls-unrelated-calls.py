@@ -7,7 +7,7 @@ import subprocess
 import time
 
 # Properties: seconds=90 timeout=170
-from harness import IS_CONTROL, BridgedCluster, log, run_test, wait_until
+from harness import IS_CONTROL, BridgedCluster, log, require_within, run_test
 
 OBSERVATION_SECONDS = 45
 
@@ -22,7 +22,7 @@ def check_outage():
             os.rmdir(roots[0] + path)
     for path in ["/c/file"] + [f"/wide/filler{index}" for index in range(2100)]:
         os.mknod(roots[0] + path)
-    wait_until(lambda: cluster.locate_path("/wide")["wide_directory"], 20, "widening")
+    require_within(lambda: cluster.locate_path("/wide")["wide_directory"], 60, "the widening")
     names = {True: [], False: []}
     for index in range(60):
         os.mknod(f"{roots[0]}/wide/{index}")

@@ -12,7 +12,16 @@ import sys
 import threading
 import time
 
-from harness import IS_CONTROL, LocalCluster, read_file, require_within, run_test, write_file
+from harness import (
+    IS_CONTROL,
+    LocalCluster,
+    read_file,
+    require_timing,
+    require_within,
+    run_test,
+    wait_until,
+    write_file,
+)
 
 
 def start_call(function, *arguments):
@@ -43,7 +52,8 @@ def check_buffer():
         # Each mmap removes the file's pages. The call of the module mmap would first wait in fstat.
         arguments = (None, ctypes.c_size_t(3), mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
         removal, get_removal_stack = start_call(ctypes.CDLL(None).mmap, *arguments)
-        require_within(lambda: b"fuse_launder_folio" in get_removal_stack(), 60, "the page is written back")
+        is_laundered = wait_until(lambda: b"fuse_launder_folio" in get_removal_stack(), 20)
+        require_timing(is_laundered, "the page was written back before its removal")
         time.sleep(0.2)  # The mount reads the WRITE.
     is_paused = "--long-pause" in sys.argv and not IS_CONTROL
     if is_paused:

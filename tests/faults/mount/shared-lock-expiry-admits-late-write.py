@@ -8,8 +8,7 @@ import threading
 import time
 
 # Properties: seconds=40 timeout=150
-from harness import IS_CONTROL, MIB, BridgedCluster, get_call_result, log, require, run_test
-from harness import require_timing, wait_until
+from harness import IS_CONTROL, MIB, BridgedCluster, get_call_result, log, require_timing, run_test, wait_until
 
 
 def check_late_write():
@@ -38,7 +37,7 @@ def check_late_write():
         if writer.is_alive():
             break
         os.close(descriptor)
-    require(writer.is_alive(), f"no chunk is on set_id={chunk_set_id}")
+    require_timing(writer.is_alive(), f"no chunk is on set_id={chunk_set_id}")
     library.ftruncate(file, 12 * MIB - 1)
     library.read_range(file, 4, offset)
     block_sets(inode_set_id)  # The chunk's set refuses the first attempt.

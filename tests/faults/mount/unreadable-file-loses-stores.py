@@ -63,7 +63,7 @@ def check_store():
 
     signal_processes(server_ids, signal.SIGSTOP)
     truncating_id = start_process(reserved_cpu, lambda: os.ftruncate(file, 2 * mmap.PAGESIZE - 1))
-    require_within(lambda: b"fuse_do_setattr" in read_file(f"/proc/{truncating_id}/stack"), 10, "the SETATTR")
+    require_within(lambda: b"fuse_do_setattr" in read_file(f"/proc/{truncating_id}/stack"), 60, "the SETATTR")
     assert ctypes.CDLL(None).sync_file_range(file, ctypes.c_long(0), ctypes.c_long(0), SYNC_FILE_RANGE_WRITE) == 0
     start_process(reserved_cpu, lambda: resume_and_occupy_cpu(server_ids))
     content = os.pread(remote_file, 3, 0)

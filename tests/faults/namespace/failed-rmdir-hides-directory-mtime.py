@@ -5,7 +5,7 @@ import errno
 import time
 
 # Properties: seconds=20 timeout=170
-from harness import IS_CONTROL, BridgedCluster, log, run_test
+from harness import IS_CONTROL, BridgedCluster, log, require_within, run_test
 
 
 def check_promise():
@@ -16,8 +16,12 @@ def check_promise():
     for path in paths:
         writer.publish_file(path, b"")
     time.sleep(2)
-    paths_by_set = {cluster.locate_path(path)["entry"]["set_id"]: path for path in paths[-20:]}
-    kept_path, removed_path = paths_by_set.values()
+
+    def find_path_on_each_set():
+        paths_by_set = {cluster.locate_path(path)["entry"]["set_id"]: path for path in paths[-20:]}
+        return len(paths_by_set) == 2 and paths_by_set.values()
+
+    kept_path, removed_path = require_within(find_path_on_each_set, 60, "the widening")
     for path in set(paths) - {kept_path, removed_path}:
         writer.unlink(path)
     time.sleep(3)

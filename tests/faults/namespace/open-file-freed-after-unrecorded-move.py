@@ -46,6 +46,7 @@ def check_promise():
 
     cluster.run_checked("rebalance", "limit", "8KiB")
     cluster.run_checked("drain-set", source_id)
+    cluster.wait_for_move_start()
     time.sleep(1)
     if not IS_CONTROL:
         cluster.stop_nodes("c1", "c2", "c3")

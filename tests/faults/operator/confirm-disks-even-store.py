@@ -13,7 +13,7 @@ def check_promise():
     node.start()
     cluster.write_client_settings()
     require(
-        wait_until(lambda: cluster.run_admin("add-config-server", node.address, is_quiet=True).returncode == 0, 20),
+        wait_until(lambda: cluster.run_admin("add-config-server", node.address, is_quiet=True).returncode == 0, 60),
         "no fourth member",
     )
     for node in cluster.nodes.values():

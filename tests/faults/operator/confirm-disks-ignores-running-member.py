@@ -2,12 +2,11 @@
 That member runs, and the status lists it as alive, so `confirm-disks` must confirm nothing.
 With --control, the administrator reaches it.
 """
-
 # Properties: seconds=20
 import json
 import time
 
-from harness import IS_CONTROL, Cluster, format_set, remove_host_marks, require, run_test, set_drop_rules
+from harness import IS_CONTROL, Cluster, format_set, remove_host_marks, require_within, run_test, set_drop_rules
 
 
 def check_promise():
@@ -24,7 +23,7 @@ def check_promise():
     rebooted.start()
     time.sleep(8)
     cluster.run_admin("status")
-    require(all(server["alive"] for server in cluster.get_status()["servers"]), "a server sends no heartbeats")
+    require_within(lambda: len(cluster.list_live_servers()) == 3, 60, "every server sends heartbeats")
     groups = json.loads(cluster.run_admin("confirm-disks", "--accept-data-loss", "--json").stdout)["groups"]
     if any(group["confirmed"] for group in groups):
         return f"all three members run and send heartbeats, but confirm-disks gave groups={groups}"

@@ -22,7 +22,7 @@ def check_promise():
     for node in spares:
         node.process.send_signal(signal.SIGSTOP)
     for name in [] if IS_CONTROL else moved_names:
-        cluster.run_checked("replace-server", name)
+        cluster.run_with_paused_spares(spares, "replace-server", name)
     for name in moved_names:
         require(client.publish_file("/file", name.encode()) == 0, "publish failed")
         cluster[name].stop(signal.SIGTERM)

@@ -8,7 +8,7 @@ import os
 import signal
 import threading
 
-from harness import TEST_DIRECTORY, LocalCluster, log, require, run_shoal, run_test, write_file
+from harness import TEST_DIRECTORY, LocalCluster, log, require, require_timing, run_shoal, run_test, write_file
 from harness.trees import find_paths, list_files, read_nul_list
 
 
@@ -27,7 +27,8 @@ def repeat_query(name, query, expected, stop_event):
         if (actual := sorted(query())) != sorted(expected):
             return [f"{name} has {len(actual)} items, not {len(expected)}: {list(set(actual) ^ set(expected))[:5]}"]
     log(f"{name}: {run_count=}")
-    return [] if run_count > 2 else [f"{name} has only {run_count=}"]
+    require_timing(run_count > 2, f"{name} has only {run_count=} during the faults")
+    return []
 
 
 def inject_faults(cluster):

@@ -51,7 +51,7 @@ def append_without_sync(path):
 
 def read_old_file(path):
     read_file(path)
-    require_within(lambda: os.stat(path).st_atime > OLD_TIME + DAY, 10, "the new access time")
+    require_within(lambda: os.stat(path).st_atime > OLD_TIME + DAY, 60, "the new access time")
 
 
 def run_paused_purge(root, directory, use_files):

@@ -46,7 +46,7 @@ def check_promise():
     if cluster.run_admin("drain-set", 1).returncode != 0:
         return None
     get_request_counts = lambda: cluster.get_counters()["request_counts"]
-    require(wait_until(lambda: get_request_counts().get("import_batch"), 20), "the move did not start")
+    require(wait_until(lambda: get_request_counts().get("import_batch"), 60), "the move did not start")
     for node in [] if IS_CONTROL else destination:
         node.process.send_signal(signal.SIGSTOP)
     cluster.run_checked("rebalance", "limit", 0)

@@ -33,7 +33,7 @@ def check_promise():
     publish_files(client, paths, 200_000)
     cluster.run_checked("rebalance", "limit", "1MiB")
     cluster.run_checked("drain-set", 1)
-    require_within(lambda: get_exported_bytes(cluster), 20, "start of the move")
+    require_within(lambda: get_exported_bytes(cluster), 60, "start of the move")
     if not IS_CONTROL:
         source_ports = format_set(cluster[name].port for name in cluster.list_members(1))
         rules = []

@@ -21,13 +21,10 @@ def check_promise():
     restarted_member, lost_member, _ = (cluster[name] for name in cluster.start_servers(3))
     cluster.run_checked("add-servers")
 
-    def has_exported():
-        return any(server.get("exported_bytes") for server in cluster.get_counters()["servers"])
-
     def is_move_waiting():
         return any("lacks committed changes" in text for text in cluster.get_status().get("warnings", []))
 
-    require_within(has_exported, 60, "the start of the move")
+    cluster.wait_for_move_start()
     if not IS_CONTROL:
         cluster.run_checked("drain-set", 2)
     restarted_member.stop()

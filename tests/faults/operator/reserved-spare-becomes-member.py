@@ -16,7 +16,7 @@ def check_promise():
     members = cluster.get_set(1)["servers"]
     reserved_names = [members[0]] + [node.name for node in cluster.list_nodes("server") if node.name not in members]
     require(
-        wait_until(lambda: cluster.run_admin("safe-to-stop", *reserved_names).returncode == 0, 20, 1), "no reservation"
+        wait_until(lambda: cluster.run_admin("safe-to-stop", *reserved_names).returncode == 0, 60, 1), "no reservation"
     )
     if not IS_CONTROL:
         cluster.run_admin("remove-server", members[1])

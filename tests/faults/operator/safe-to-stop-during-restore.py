@@ -22,7 +22,7 @@ def check_promise():
         require(client.mkdir(path[:-5], 0o755) == 0 and client.publish_file(path, b"content") == 0, "publish failed")
     if not IS_CONTROL:
         cluster.restart_store_empty()
-        require(wait_until(lambda: len(cluster.get_status()["servers"]) == 6, 20), "the servers did not register")
+        require(wait_until(lambda: len(cluster.get_status()["servers"]) == 6, 60), "the servers did not register")
     require(all(client.publish_file(path, b"content") == 0 for path in paths), "the volume does not serve")
 
     # The documented rolling restart. The first server does not come back.

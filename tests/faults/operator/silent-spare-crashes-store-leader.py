@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 # Properties: seconds=10
-from harness import IS_CONTROL, Cluster, log, make_content, require, run_test
+from harness import IS_CONTROL, Cluster, log, make_content, require, require_timing, run_test
 
 SPARE_COUNT = 20
 ROUND_COUNT = 6
@@ -47,7 +47,7 @@ def check_promise():
             time.sleep(0.05)
         if not leader.is_running():
             return f"the configuration leader exited with {leader.process.returncode} when a spare became silent"
-        require(request_count > 0, "the metrics endpoint did not answer")
+        require_timing(request_count > 0, "no metrics were read while the heartbeats expired")
         time.sleep(1)
 
 

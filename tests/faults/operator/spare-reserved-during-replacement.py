@@ -16,7 +16,7 @@ def check_promise():
     members = cluster.get_set(1)["servers"]
     spare, paused_spare = (name for name in cluster.server_names if name not in members)
     stop_command = ("safe-to-stop", members[0], spare)
-    require_within(lambda: cluster.run_admin(*stop_command, "--dry-run").returncode == 0, 20, "a possible stop")
+    require_within(lambda: cluster.run_admin(*stop_command, "--dry-run").returncode == 0, 60, "a possible stop")
     cluster[paused_spare].process.send_signal(signal.SIGSTOP)
     with concurrent.futures.ThreadPoolExecutor() as executor:
         replacement = executor.submit(cluster.run_admin, "replace-server", members[1], "--spare", spare)

@@ -8,7 +8,7 @@ import signal
 import time
 
 # Properties: seconds=20 timeout=170
-from harness import IS_CONTROL, BridgedCluster, flip_bit_in_record, log, require, run_test
+from harness import IS_CONTROL, BridgedCluster, flip_bit_in_record, log, require, require_timing, run_test
 
 VALUE = b"0-acknowledged-attribute-value"
 
@@ -40,7 +40,7 @@ def check_promise():
             log("content:", content := client.library.read_range(client.open_file("/file", os.O_RDONLY), len(VALUE), 0))
             return content != VALUE
         restart_server(cluster, leader)
-    raise RuntimeError(f"{damaged_name} did not become the leader")
+    require_timing(False, f"{damaged_name} did not become the leader")
 
 
 run_test(check_promise)

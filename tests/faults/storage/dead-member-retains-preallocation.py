@@ -1,5 +1,6 @@
 """With one follower down, overwriting one small file must not give ENOSPC while over 1/8 of the disk is available."""
 # Properties: seconds=170
+import contextlib
 import ctypes
 import errno
 import os
@@ -17,8 +18,11 @@ def get_available_mib(client):
 
 
 def get_segment_mib(cluster, name):
-    entries = os.scandir(f"{cluster[name].data_directory}/segments")
-    return sum(entry.stat().st_blocks for entry in entries if os.path.exists(entry.path)) * 512 // MIB
+    block_count = 0
+    for entry in os.scandir(f"{cluster[name].data_directory}/segments"):
+        with contextlib.suppress(FileNotFoundError):  # The server may have freed the segment.
+            block_count += entry.stat().st_blocks
+    return block_count * 512 // MIB
 
 
 def test_overwrites():

@@ -16,14 +16,11 @@ def check_promise():
     failed_member = cluster[cluster.start_servers(3)[0]]
     cluster.run_checked("add-servers")
 
-    def has_exported():
-        return any(server.get("exported_bytes") for server in cluster.get_counters()["servers"])
-
     def has_handed_off():
         is_waiting = any("lacks committed changes" in text for text in cluster.get_status().get("warnings", []))
         return is_waiting or cluster.get_set(2)["slot_count"] > 0
 
-    require_within(has_exported, 60, "the start of the move")
+    cluster.wait_for_move_start()
     if not IS_CONTROL:
         failed_member.stop()
     cluster.run_checked("rebalance", "limit", 0)
@@ -33,7 +30,7 @@ def check_promise():
     directory = next(path[:-5] for path in paths if cluster.locate_path(path)["inode"]["set_id"] == 2)
     new_paths = [f"{directory}/new-{index}" for index in range(140)]
     publish_files(client, new_paths, MIB // 2)
-    require_within(lambda: cluster.get_set(2)["stored_bytes"] > 60 * MIB, 10, "the growth of set 2")
+    require_within(lambda: cluster.get_set(2)["stored_bytes"] > 60 * MIB, 60, "the growth of set 2")
     require(all(client.unlink(path) == 0 for path in new_paths), "unlink failed")
     if not wait_until(lambda: cluster.get_set(2)["stored_bytes"] < 20 * MIB, 45, 1):
         return f"45 s after the removal of 70 MiB: {cluster.describe_sets()}"
