@@ -1,4 +1,5 @@
 // Opens the clusters that earlier releases have stored.
+#include <cstring>
 #include <fstream>
 #include <set>
 
@@ -92,7 +93,9 @@ TEST_P(StoredFormatTest, OpensWithEveryFileAndAcceptsWrites) {
   EXPECT_THAT(cluster_.check_volume(), Prints("Clean"));
 }
 
-TEST_P(StoredFormatTest, KeepsEveryFileAfterAddingRecordChecksums) {
+using ChecksumMigrationTest = StoredFormatTest;
+
+TEST_P(ChecksumMigrationTest, KeepsEveryFileAfterAddingRecordChecksums) {
   const std::vector<std::string> names{"server-1", "server-2", "server-3",
                                        "config-1", "config-2", "config-3"};
   for (const std::string& name : names) {
@@ -138,7 +141,16 @@ TEST_P(StoredFormatTest, CountsTheExistingFiles) {
       << "inode_count=" << inode_count << " expected_count=" << expected_count;
 }
 
+std::vector<path> list_fixtures_without_checksums() {
+  std::vector<path> fixtures = list_fixtures();
+  std::erase_if(fixtures,
+                [](const path& fixture) { return ::strverscmp(fixture.filename().c_str(), "0.4.0") >= 0; });
+  return fixtures;
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, StoredFormatTest, testing::ValuesIn(list_fixtures()));
+INSTANTIATE_TEST_SUITE_P(Releases, ChecksumMigrationTest,
+                         testing::ValuesIn(list_fixtures_without_checksums()));
 
 }  // namespace
 }  // namespace shoal
