@@ -36,6 +36,8 @@ endfunction()
 
 # The name of a test has a hyphen, which that of a Python module cannot have.
 file(GLOB scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */*-*.py)
+# scripts/check-integrations.sh installs the programs that these need, and runs them.
+list(FILTER scripts EXCLUDE REGEX "^integrations/")
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${scripts})
 foreach(script ${scripts})
   add_fault_test(${script})

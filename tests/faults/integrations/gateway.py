@@ -1,0 +1,102 @@
+"""The scenario that both gateways of docs/gateways.md must pass."""
+import os
+import pathlib
+import re
+import signal
+import socket
+import subprocess
+
+from harness import (
+    MIB,
+    TEST_DIRECTORY,
+    LocalCluster,
+    make_content,
+    read_file,
+    require,
+    require_within,
+    run_command,
+    write_file,
+)
+from harness.processes import USER_ID
+
+LARGE_CONTENT = make_content("large", 48 * MIB + 1)
+UPLOAD_PATH, DOWNLOAD_PATH = TEST_DIRECTORY + "/upload", TEST_DIRECTORY + "/download"
+
+
+def read_documented_block(first_line_prefix):
+    page = (pathlib.Path(__file__).parents[3] / "docs/gateways.md").read_text()
+    return re.search(f"```\\w+\n({re.escape(first_line_prefix)}.*?)```", page, re.DOTALL)[1]
+
+
+def append_to_system_file(path, line):
+    """Only the test's mount namespace sees the change."""
+    write_file(copy_path := TEST_DIRECTORY + path, read_file(path) + line.encode() + b"\n")
+    run_command("mount", "--bind", copy_path, path)
+
+
+class Gateway:
+    """A cluster whose `directory` the user ann owns. The gateway uses /mnt/shoal, and the checks a second mount.
+
+    A subclass starts the server, and has the client's operations on names in that directory.
+    """
+
+    def __init__(self, directory):
+        self.cluster, self.directory, self.problems = LocalCluster(6), directory, []
+        append_to_system_file("/etc/passwd", f"ann:x:{USER_ID}:{USER_ID}::/nonexistent:/bin/false")
+        append_to_system_file("/etc/hosts", "127.0.0.1 gateway " + socket.gethostname())
+        run_command("mount", "-t", "tmpfs", "tmpfs", "/mnt")
+        run_command("mount", "--mkdir", "--bind", self.cluster.mount_volume(options="allow_other"), "/mnt/shoal")
+        self.observed_directory = self.cluster.mount_volume() + directory
+        os.makedirs(self.observed_directory)
+        os.chown(self.observed_directory, USER_ID, USER_ID)
+
+    def start_server(self, command, port, **options):
+        subprocess.Popen(command, **options)
+        require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
+
+    def expect_files(self, step, expected_files):
+        """Compares both the gateway's and the second mount's view with the dictionary of names and contents."""
+        mounted_files = {path.name: path.read_bytes() for path in pathlib.Path(self.observed_directory).iterdir()}
+        downloaded_files = {}
+        for name in self.list_names():
+            self.download_file(name, DOWNLOAD_PATH)
+            downloaded_files[name] = read_file(DOWNLOAD_PATH)
+            os.unlink(DOWNLOAD_PATH)
+        for view, files in ("the second mount", mounted_files), ("the gateway", downloaded_files):
+            if files != expected_files:
+                sizes = {name: len(content) for name, content in files.items()}
+                self.problems.append(f"after {step}, {view} has wrong names or content: sizes={sizes}")
+
+    def start_partial_upload(self, name):
+        """Returns a client that waits for the second half of LARGE_CONTENT, once the volume has part of the first."""
+        client = subprocess.Popen(self.make_stream_command(name, len(LARGE_CONTENT)), stdin=subprocess.PIPE)
+        client.stdin.write(LARGE_CONTENT[: len(LARGE_CONTENT) // 2])
+        path = pathlib.Path(self.observed_directory, name)
+        require_within(lambda: path.exists() and path.stat().st_size >= MIB, 120, "the partial upload is visible")
+        return client
+
+    def check_operations(self):
+        for content in b"first content", b"shorter":
+            write_file(UPLOAD_PATH, content)
+            self.upload_file(UPLOAD_PATH, "small")
+            self.expect_files("an upload", {"small": content})
+        self.rename_file("small", "renamed")
+        self.expect_files("a rename", {"renamed": b"shorter"})
+        write_file(self.observed_directory + "/renamed", b"SHORTER")
+        write_file(self.observed_directory + "/other", b"other")
+        self.expect_files("the second mount's writes", {"renamed": b"SHORTER", "other": b"other"})
+        self.delete_file("renamed")
+        os.unlink(self.observed_directory + "/other")
+        self.expect_files("the removals", {})
+
+        client = self.start_partial_upload("large")
+        set_id = self.cluster.locate_path(self.directory + "/large")["inode"]["set_id"]
+        leader = require(self.cluster.get_leader(set_id), f"set_id={set_id} has no leader")
+        os.kill(self.cluster.get_pid(leader), signal.SIGKILL)
+        client.communicate(LARGE_CONTENT[len(LARGE_CONTENT) // 2 :])
+        if client.returncode != 0:
+            self.problems.append(f"the upload during the failover exited with {client.returncode}")
+        self.expect_files("the failover", {"large": LARGE_CONTENT})
+        if (owner_id := os.stat(self.observed_directory + "/large").st_uid) != USER_ID:
+            self.problems.append(f"the uploaded file has uid={owner_id}")
+        return self.problems
