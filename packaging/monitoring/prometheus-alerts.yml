@@ -10,12 +10,16 @@ groups:
           summary: '{{ $value }} replica sets have no leader'
           description: 'Requests for their files wait. `shoal status` names the members to bring back.'
       - alert: ShoalConfigurationStoreDown
-        expr: count by (job) (shoal_replica_term) unless count by (job) (shoal_cluster_config_version)
+        # ALERTS keeps it active after the servers' last samples have left the range.
+        expr: >-
+          count by (job) (up and on (job) (last_over_time(shoal_replica_term[1h])
+            or last_over_time(ALERTS{alertname="ShoalConfigurationStoreDown"}[1h])))
+          unless count by (job) (shoal_cluster_config_version)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: 'The configuration store has no leader'
-          description: 'File I/O continues, but no failed server is replaced. Restart the configuration servers.'
+          description: 'No failed server is replaced, and no other cluster alert can fire. Restart the configuration servers.'
       - alert: ShoalSetDegraded
         expr: max by (job) (shoal_cluster_sets{health="degraded"}) > 0
         for: 15m
@@ -31,7 +35,10 @@ groups:
           summary: '{{ $value }} storage servers send no heartbeats'
           description: '`shoal status` names them.'
       - alert: ShoalProcessUnresponsive
-        expr: max_over_time(shoal_replica_term[1h]) unless shoal_replica_term and on (job, instance) up
+        expr: >-
+          up and on (job, instance) (last_over_time(shoal_replica_term[1h])
+            or last_over_time(ALERTS{alertname="ShoalProcessUnresponsive"}[1h]))
+          unless on (job, instance) shoal_replica_term
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -43,7 +50,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The volume has {{ $value | humanizePercentage }} of its space left'
-          description: 'Add servers with `shoal add-servers`, or delete files.'
+          description: 'Add servers with `shoal add-servers`, or delete files. `shoal status` says if snapshots hold the space.'
       - alert: ShoalRebalanceStalled
         expr: >-
           max by (job) (shoal_cluster_rebalance_backlog_slots) > 0
@@ -81,8 +88,10 @@ groups:
           summary: '{{ $labels.instance }} has repaired corruption in the last day'
           description: 'Check its disk, and replace the server if the repairs continue.'
       - alert: ShoalScrubStalled
-        expr: shoal_scrub_target_bytes > 0 and increase(shoal_scrub_read_bytes_total[1d]) == 0
-        for: 1d
+        expr: >-
+          shoal_scrub_target_bytes > 0 and shoal_scrub_target_bytes offset 1d > 0
+          and increase(shoal_scrub_read_bytes_total[1d]) == 0
+        for: 2h
         labels: {severity: warning}
         annotations:
           summary: '{{ $labels.instance }} has scrubbed nothing for a day or more'

@@ -1,0 +1,95 @@
+"""Prometheus evaluates the shipped alert rules on a running cluster. Each fault must activate exactly its alerts.
+
+An alert is active before its `for` duration has passed. alert_timelines.yml checks what takes hours.
+"""
+# Properties: seconds=45
+import json
+import os
+import pathlib
+import subprocess
+import urllib.request
+
+from harness import MIB, Cluster, log, require_within, run_command, run_test, wait_until, write_file
+
+TEST_SOURCE_DIRECTORY = pathlib.Path(__file__).parent
+RULES_PATH = TEST_SOURCE_DIRECTORY.parents[2] / "packaging/monitoring/prometheus-alerts.yml"
+PROMETHEUS_ADDRESS, MOUNT_ADDRESS = "127.0.0.1:9090", "127.0.0.1:9200"
+# The machine's load can activate these.
+LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled"}
+
+
+class MonitoredCluster(Cluster):
+    def create_node(self, kind, **overrides):
+        return super().create_node(kind, metrics_address=f"127.0.0.1:{self.allocate_port()}", **overrides)
+
+
+def query_prometheus(path):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        return json.load(opener.open(f"http://{PROMETHEUS_ADDRESS}/api/v1/{path}"))["data"]
+    except OSError:
+        return None
+
+
+def start_prometheus(targets):
+    config = {
+        "global": dict(scrape_interval="1s", evaluation_interval="1s"),
+        "rule_files": [str(RULES_PATH)],
+        "scrape_configs": [dict(job_name="shoal", static_configs=[dict(targets=targets)])],
+    }
+    pathlib.Path("prometheus.yml").write_text(json.dumps(config))
+    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=samples", "--log.level=warn"]
+    subprocess.Popen(["prometheus", *options, "--web.listen-address=" + PROMETHEUS_ADDRESS])
+
+    def count_scraped_targets():
+        return len((query_prometheus("query?query=shoal_layout_version") or {}).get("result", []))
+
+    require_within(lambda: count_scraped_targets() == len(targets), 120, "Prometheus has scraped every target")
+
+
+def list_rules():
+    return [rule for group in query_prometheus("rules")["groups"] for rule in group["rules"]]
+
+
+def expect_alerts(state, expected_names):
+    def list_active_names():
+        return {rule["name"] for rule in list_rules() if rule["alerts"] or rule["health"] != "ok"} - LOAD_ALERTS
+
+    log(f"waiting for the alerts of {state}")
+    if not wait_until(lambda: list_active_names() == expected_names, 90):
+        return [f"{state}: active alerts={sorted(list_active_names())}, expected={sorted(expected_names)}"]
+    return [f"{state}: {rule}" for rule in list_rules() if rule["health"] != "ok" or "error expanding" in str(rule)]
+
+
+def check_promise():
+    run_command("promtool", "check", "rules", "--lint-fatal", RULES_PATH)
+    timelines = run_command("promtool", "test", "rules", TEST_SOURCE_DIRECTORY / "alert_timelines.yml", check=False)
+    problems = [timelines.stdout + timelines.stderr] if timelines.returncode != 0 else []
+
+    cluster = MonitoredCluster()
+    cluster.create_volume(4, spare_count=1)
+    mount = cluster.add_mount(options="metrics_address=" + MOUNT_ADDRESS)
+    cluster.run_checked("project", "create", "/project", "--max-bytes", "20MiB", "--max-files", "20")
+    write_file(mount.path + "/project/first", os.urandom(MIB))
+    start_prometheus([MOUNT_ADDRESS, *(node.settings["metrics_address"] for node in cluster.nodes.values())])
+    problems += expect_alerts("a healthy cluster", set())
+
+    for index in range(18):
+        write_file(f"{mount.path}/project/{index}", os.urandom(MIB))
+    problems += expect_alerts("a full project", {"ShoalProjectBytesNearQuota", "ShoalProjectFilesNearQuota"})
+    cluster.run_checked("project", "set", "/project", "--max-bytes", "none", "--max-files", "none")
+
+    members = cluster.list_members()
+    server_alerts = {"ShoalServerDown", "ShoalProcessUnresponsive"}
+    cluster.stop_nodes(members[0])
+    problems += expect_alerts("one dead server", server_alerts | {"ShoalSetDegraded"})
+    cluster.stop_nodes(members[1])
+    problems += expect_alerts("two dead servers", server_alerts | {"ShoalSetUnavailable"})
+    cluster.stop_nodes(*cluster.nodes)
+    problems += expect_alerts("a dead cluster", {"ShoalConfigurationStoreDown", "ShoalProcessUnresponsive"})
+    for node in cluster.nodes.values():
+        node.start()
+    return problems + expect_alerts("the restarted cluster", set())
+
+
+run_test(check_promise)
