@@ -1,27 +1,47 @@
 #!/bin/bash
 # Tests the documented configurations of Samba and rclone, and the alert rules with Prometheus.
+# Usage: scripts/check-integrations.sh [CHECK...]. The checks are samba, s3 and alerts, and the default is all.
 # It extracts those programs into build/integrations, because their Debian packages would start system services.
-# Needs root, and micromamba for an rclone that has `serve s3`.
+# Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
 readonly PREFIX=$BUILD_DIRECTORY/integrations
 
-command -v micromamba >/dev/null || exit_with_error "micromamba not found: it installs rclone from conda-forge"
+# Uses private package lists, since the system's may be outdated or absent.
+extract_package() {
+  local apt_get=(apt-get -qq -o Acquire::Retries=3 -o APT::Sandbox::User=root -o "Dir::State::Lists=$PREFIX/lists"
+    -o "Dir::Cache=$PREFIX/cache")
+  # An unrelated package source may fail to update; the download reports what is really unavailable.
+  "${apt_get[@]}" update || true
+  (cd "$PREFIX" && "${apt_get[@]}" download "$1")
+  dpkg-deb --extract "$PREFIX/${1%=*}"_*.deb "$PREFIX"
+}
+
+(($# > 0)) || set -- samba s3 alerts
 install_packages build run faults integrations
 build_targets shoal
-
 rm -rf "$PREFIX"
-mkdir "$PREFIX"
-cd "$PREFIX"
-apt-get -qq -o Acquire::Retries=3 -o APT::Sandbox::User=root download prometheus \
-  "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
-for package in *.deb; do dpkg-deb --extract "$package" .; done
-micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
-
+mkdir -p "$PREFIX/lists/partial" "$PREFIX/cache"
 export PATH=$PREFIX/usr/sbin:$PREFIX/usr/bin:$PREFIX/rclone/bin:$PATH
-for script in "$REPOSITORY_ROOT"/tests/faults/integrations/*-*.py; do
-  echo "Running ${script##*/}"
-  "$REPOSITORY_ROOT/tests/faults/run.py" "integrations/$(basename "$script" .py)"
+
+for check; do
+  case $check in
+    samba)
+      test_name=samba-loses-upload
+      extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
+      ;;
+    s3)
+      test_name=s3-loses-upload
+      micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
+      ;;
+    alerts)
+      test_name=alerts-miss-faults
+      extract_package prometheus
+      ;;
+    *) exit_with_error "unknown check: $check. Expected samba, s3 or alerts" ;;
+  esac
+  echo "Running $test_name"
+  "$REPOSITORY_ROOT/tests/faults/run.py" "integrations/$test_name"
 done
