@@ -83,7 +83,7 @@ Request FileSystem::make_request(fuse_req_t handle, const RequestFlags& flags) {
   // A request without a thread, such as RELEASE, names no user.
   if (context.pid != 0 || context.uid != 0) client_.set_caller_uid(context.uid);
   if (!flags.is_lookup && !flags.may_be_asynchronous)
-    lookup_history_.record_other_request({context.pid, context.uid});
+    lookup_history_.record_other_request({context.pid, context.uid}, flags.may_be_check);
   if (!flags.may_be_asynchronous) replies_.record_request(context.pid);
   if (flags.holds_directory_lock) anonymous_lookups_.record_lock(flags.node_id);
   directory_attributes_.revoke_expired_grants();

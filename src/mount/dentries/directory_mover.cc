@@ -367,11 +367,13 @@ bool DirectoryMover::has_contended_move() const {
   return std::ranges::any_of(moves_, [](const auto& item) { return item.second->is_contended; });
 }
 
-Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id) {
+Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_check) {
   if (!has_contended_move() || !nodes_.find_attributes(node_id)) co_return;
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kRevalidationDelay);
   if (!call || !has_contended_move()) co_return;
-  if (is_rename(*call) || (former_parents_.contains(node_id) && call->only_checks_permissions()))
+  const bool may_hold_lock = may_follow_check && call->may_hold_directory_lock(/*follows_lookup=*/false);
+  if (is_rename(*call) ||
+      (former_parents_.contains(node_id) && call->only_checks_permissions() && !may_hold_lock))
     co_await wait_for_running_moves();
 }
 

@@ -64,7 +64,8 @@ class DirectoryMover {
 
   // A move needs the kernel's rename mutex and the old parent's lock, and does not queue for them. So while
   // it is failing, the threads that would take them pause at a GETATTR. This is for one that holds no lock.
-  Task<> yield_to_move(pid_t thread_id, NodeId node_id);
+  // open and link hold the lock without a preceding LOOKUP, so they do not pause if `may_follow_check`.
+  Task<> yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_check);
   // Has the same effect on a thread whose system calls the mount may not inspect.
   void pause_after_rename(pid_t thread_id);
   // For a thread whose system call the kernel will repeat, and which needs the node's move.

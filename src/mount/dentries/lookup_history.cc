@@ -36,13 +36,15 @@ void LookupHistory::record_lookup(CallingThread thread, const NodeLocation& loca
                                 .lookup_parent = location.parent};
 }
 
-void LookupHistory::record_other_request(CallingThread thread) {
+void LookupHistory::record_other_request(CallingThread thread, bool may_be_check) {
   if (ThreadState* state = threads_.find(thread.get_key()))
     *state = {.remaining_check_count = std::max(state->remaining_check_count - 1, 0),
               .has_two_lookups = state->has_two_lookups,
               .previous_unverified_parent = state->unverified_parent,
               .previous_lookup_parent = state->lookup_parent,
-              .previous_node_id = state->node_id};
+              .previous_node_id = state->node_id,
+              .may_be_check = may_be_check,
+              .may_follow_check = state->may_be_check};
 }
 
 NodeId LookupHistory::find_last_node(CallingThread thread, const NodeLocation& location) {
@@ -108,6 +110,11 @@ bool LookupHistory::may_follow_destination(CallingThread thread) {
 bool LookupHistory::may_hold_lock(CallingThread thread, NodeId directory) {
   const ThreadState* state = threads_.find(thread.get_key());
   return state != nullptr && (state->previous_lookup_parent == directory || is_renaming(thread));
+}
+
+bool LookupHistory::may_follow_check(CallingThread thread) {
+  const ThreadState* state = threads_.find(thread.get_key());
+  return state == nullptr || state->may_follow_check;
 }
 
 bool LookupHistory::has_missed_name(CallingThread thread, NodeId directory) {

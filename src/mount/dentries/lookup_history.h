@@ -28,7 +28,7 @@ class LookupHistory {
   // `node_id` is 0 for a missing name.
   void record_lookup(CallingThread thread, const NodeLocation& location, NodeId node_id);
   // Call it for every request other than LOOKUP.
-  void record_other_request(CallingThread thread);
+  void record_other_request(CallingThread thread, bool may_be_check);
   // Call it when the kernel has checked a rename, or has been told to resolve its paths again.
   void finish_rename(CallingThread thread) { threads_.erase(thread.get_key()); }
 
@@ -47,6 +47,8 @@ class LookupHistory {
   // True if is_renaming is, or if the thread's previous request was a lookup in `directory`, as it is when
   // the kernel has locked that directory to create or remove an entry.
   bool may_hold_lock(CallingThread thread, NodeId directory);
+  // False only if the thread's previous request is known not to belong to a permission check.
+  bool may_follow_check(CallingThread thread);
   // True if the thread's previous request was a lookup of a missing name in `directory`.
   bool has_missed_name(CallingThread thread, NodeId directory);
   // True if it was a lookup that returned `node_id`.
@@ -108,6 +110,8 @@ class LookupHistory {
     NodeId lookup_parent = 0;
     NodeId previous_lookup_parent = 0;
     NodeId previous_node_id = 0;
+    bool may_be_check = false;
+    bool may_follow_check = false;
   };
 
   static std::size_t hash_lookup(CallingThread thread, const NodeLocation& location);

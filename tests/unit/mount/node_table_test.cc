@@ -86,7 +86,7 @@ TEST(LookupHistory, OnlyConsecutiveLookupsOfTwoNamesAreARename) {
   EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
   history.record_lookup(thread, kSecondName, 5 | kAliasBit);
   EXPECT_EQ(history.find_rename_source(thread, kSecondName), 5);
-  history.record_other_request(thread);
+  history.record_other_request(thread, /*may_be_check=*/true);
   EXPECT_TRUE(history.is_renaming(thread));
   EXPECT_EQ(history.find_rename_source(thread, kFirstName), 0);
 }
