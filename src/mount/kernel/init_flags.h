@@ -16,11 +16,18 @@ constexpr std::uint64_t kRefuseFileHandles = std::uint64_t{1} << 38;
 constexpr std::uint64_t kReceiveSyncfs = std::uint64_t{1} << 44;
 constexpr int kSecondFlagsShift = 32;
 
+struct FuseFeatures {
+  unsigned protocol_minor = 0;
+  std::uint64_t flags = 0;
+
+  [[nodiscard]] bool has_flag(std::uint64_t flag) const { return (flags & flag) != 0; }
+};
+
 // The body of the INIT request follows `header`.
-inline std::uint64_t get_offered_flags(const fuse_in_header* header) {
+inline FuseFeatures get_offered_features(const fuse_in_header* header) {
   const auto* init = reinterpret_cast<const fuse_init_in*>(header + 1);
   const std::uint64_t second_flags = (init->flags & FUSE_INIT_EXT) != 0 ? init->flags2 : 0;
-  return init->flags | second_flags << kSecondFlagsShift;
+  return {.protocol_minor = init->minor, .flags = init->flags | second_flags << kSecondFlagsShift};
 }
 
 }  // namespace shoal

@@ -22,6 +22,7 @@
 #include "base/runtime/future.h"
 #include "base/runtime/semaphore.h"
 #include "base/runtime/worker_pool.h"
+#include "mount/kernel/init_flags.h"
 #include "mount/kernel/kernel_thread_pool.h"
 #include "mount/procfs/mount_point.h"
 
@@ -40,15 +41,18 @@ class KernelCaller {
   Status attach_device(int descriptor, std::filesystem::path mount_point);
   void set_held_directory_path(const std::filesystem::path& path) { mount_point_.held_directory_path = path; }
   void set_root_inode_number(ino_t number) { mount_point_.root_inode_number = number; }
-  void set_protocol_minor(unsigned minor) { protocol_minor_ = minor; }
+  void set_features(const FuseFeatures& features) { features_ = features; }
   // Older kernels write back a copy of a page, and its invalidation does not wait for that.
-  [[nodiscard]] bool waits_for_writeback() const { return protocol_minor_ >= 45; }
+  [[nodiscard]] bool waits_for_writeback() const { return features_.protocol_minor >= 45; }
   // True if the kernel writes back a copy of a page, and has no timeout for requests: before Linux 6.15.
-  [[nodiscard]] bool permits_unanswered_writeback() const { return protocol_minor_ <= 42; }
+  [[nodiscard]] bool permits_unanswered_writeback() const { return features_.protocol_minor <= 42; }
   // See file_position_guard.h. Linux 6.12 has protocol 7.41.
-  [[nodiscard]] bool advances_file_position() const { return protocol_minor_ <= 41; }
-  // Older kernels ignore FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
-  [[nodiscard]] bool can_expire_entries() const { return protocol_minor_ >= 39; }
+  [[nodiscard]] bool advances_file_position() const { return features_.protocol_minor <= 41; }
+  // Without the flag, the kernel ignores FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
+  // Protocol 7.38 can have the flag, but cached dentries are untested there.
+  [[nodiscard]] bool can_expire_entries() const {
+    return features_.has_flag(FUSE_HAS_EXPIRE_ONLY) && features_.protocol_minor >= 39;
+  }
   // False once the connection is aborted, or the mount has stopped reading requests.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_device() const { return device_.get(); }
@@ -129,7 +133,7 @@ class KernelCaller {
   FileDescriptor device_;
   MountPoint mount_point_;
   std::size_t running_count_ = 0;
-  unsigned protocol_minor_ = 0;
+  FuseFeatures features_;
   bool is_detached_ = false;
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;

@@ -11,6 +11,7 @@
 #include "mount/kernel/blocking_reply.h"
 #include "mount/kernel/fuse_mount.h"
 #include "mount/kernel/init_flags.h"
+#include "mount/kernel/required_features.h"
 #include "mount/operations/operation_table.h"
 #include "mount/syncfs/block_mount.h"
 
@@ -60,9 +61,9 @@ Status KernelSession::mount_session(const std::filesystem::path& mount_point,
   return mount_fuse_session(mount_point, options, make_operation_table(), this, session_);
 }
 
-Status KernelSession::mount_block_session(const MountOptions& options) {
+Status KernelSession::mount_block_session(const MountOptions& options, const FuseFeatures& features) {
   if (options.refuses_syncfs) return Error{ErrorCode::kUnsupported, "the option sync_barrier is set"};
-  SHOAL_TRY(check_block_mount_support());
+  SHOAL_TRY(check_block_mount_support(features));
   std::vector<std::string> fuse_options = make_fuse_options(options);
   // This is the block size of the type fuse. That of fuseblk defaults to 512.
   fuse_options.insert(fuse_options.end(), {"blkdev", fmt::format("blksize={}", ::sysconf(_SC_PAGESIZE))});
@@ -73,8 +74,9 @@ Status KernelSession::mount_block_session(const MountOptions& options) {
 }
 
 Status KernelSession::mount_preferred_type(const MountOptions& options) {
-  const bool uses_syncfs_flag = !options.refuses_syncfs && is_syncfs_flag_offered();
-  const Status syncfs_status = uses_syncfs_flag ? Status() : mount_block_session(options);
+  const FuseFeatures features = options.refuses_syncfs ? FuseFeatures() : probe_fuse_features();
+  const bool uses_syncfs_flag = features.has_flag(kReceiveSyncfs);
+  const Status syncfs_status = uses_syncfs_flag ? Status() : mount_block_session(options, features);
   if (session_ == nullptr) SHOAL_TRY(mount_session(options.mount_point, make_fuse_options(options)));
   receives_syncfs_ = static_cast<bool>(syncfs_status);
   if (receives_syncfs_) {
@@ -89,6 +91,7 @@ Status KernelSession::mount_preferred_type(const MountOptions& options) {
 
 Task<Status> KernelSession::mount_file_system(FileSystem& file_system, const MountOptions& options) {
   file_system_ = &file_system;
+  SHOAL_CO_TRY(check_system_calls());
   SHOAL_CO_TRY(mount_preferred_type(options));
   const fuse_custom_io io = {
       .writev =
@@ -132,6 +135,14 @@ void KernelSession::refuse_requests() {
 }
 
 void KernelSession::configure_connection(fuse_conn_info& connection) {
+  const FuseFeatures features = get_offered_features(static_cast<const fuse_in_header*>(buffer_.mem));
+  if (Status status = check_fuse_features(features); !status) {
+    refuses_requests_ = true;
+    initialized_.set_value(std::move(status));
+    return;
+  }
+  loop_.get_logger().info("the kernel offers FUSE protocol 7.{} with the flags {:#x}",
+                          features.protocol_minor, features.flags);
   connection.max_write = kChunkSize;
   connection.max_background = kMaxBackgroundRequests;
   connection.congestion_threshold = kCongestionThreshold;
@@ -141,13 +152,13 @@ void KernelSession::configure_connection(fuse_conn_info& connection) {
   connection.want |= FUSE_CAP_POSIX_ACL | FUSE_CAP_DONT_MASK;
   // O_TRUNC then sends a SETATTR. The kernel would apply the reply to OPEN without the inode's lock.
   connection.want &= ~FUSE_CAP_ATOMIC_O_TRUNC;
-  extra_init_flags_ = get_offered_flags(static_cast<const fuse_in_header*>(buffer_.mem)) & kExtraInitFlags;
+  extra_init_flags_ = features.flags & kExtraInitFlags;
   if (!receives_syncfs_) extra_init_flags_ &= ~kReceiveSyncfs;
   if ((extra_init_flags_ & kAllowMmapWithDirectIo) != 0) file_system_->allow_mapping_with_direct_io();
   // A cached read then needs valid attributes, so it does not depend on the watchdog.
   connection.want |= FUSE_CAP_AUTO_INVAL_DATA;
   file_system_->get_sync_barrier().configure_connection(fuse_session_fd(session_), receives_syncfs_);
-  kernel_.set_protocol_minor(connection.proto_minor);
+  kernel_.set_features(features);
   initialized_.set_value({});
 }
 

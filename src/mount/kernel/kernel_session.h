@@ -58,7 +58,7 @@ class KernelSession {
   // `options` are those of mount.fuse3(8).
   Status mount_session(const std::filesystem::path& mount_point, const std::vector<std::string>& options);
   // Leaves no session after a failure.
-  Status mount_block_session(const MountOptions& options);
+  Status mount_block_session(const MountOptions& options, const FuseFeatures& features);
   // Uses the type fuseblk if only that receives SYNCFS, and otherwise the type fuse.
   Status mount_preferred_type(const MountOptions& options);
   void read_requests();

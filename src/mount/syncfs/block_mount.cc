@@ -6,20 +6,18 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
-#include <sys/utsname.h>
 
 #include <array>
 #include <cerrno>
-#include <cstring>
 
 #include "base/runtime/file_descriptor.h"
-#include "mount/kernel/init_flags.h"
 #include "mount/kernel/thread_start.h"
 
 namespace shoal {
 namespace {
 
-constexpr const char* kMinKernelRelease = "6.18";
+// The protocol of Linux 6.18. No flag in INIT says that fuseblk receives SYNCFS.
+constexpr unsigned kMinProtocolMinor = 45;
 // An attempt fails when a concurrent mount takes the same free device.
 constexpr int kMaxAttachAttemptCount = 10'000;
 
@@ -72,30 +70,31 @@ int create_superblock(const FileDescriptor& context) {
 
 }  // namespace
 
-Status check_block_mount_support() {
-  utsname system = {};
-  ::uname(&system);
-  if (::strverscmp(system.release, kMinKernelRelease) < 0)
-    return make_error(ErrorCode::kUnsupported, "Linux {} is older than {}", system.release,
-                      kMinKernelRelease);
+Status check_block_mount_support(const FuseFeatures& features) {
   // The kernel checks the capability before it finds that the source is missing.
   const FileDescriptor context(::fsopen("fuseblk", FSOPEN_CLOEXEC));
-  if (context && create_superblock(context) != 0 && errno != EPERM) return {};
-  return make_system_error(errno, "fuseblk, which requires CAP_SYS_ADMIN in the initial user namespace");
+  if (!context || create_superblock(context) == 0 || errno == EPERM)
+    return make_system_error(errno, "fuseblk, which requires CAP_SYS_ADMIN in the initial user namespace");
+  if (features.protocol_minor >= kMinProtocolMinor) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "SYNCFS for fuseblk requires FUSE protocol 7.{}, and the kernel has 7.{}",
+                    kMinProtocolMinor, features.protocol_minor);
 }
 
 // Reads the INIT request of a file system that is never attached.
-bool is_syncfs_flag_offered() {
+FuseFeatures probe_fuse_features() {
   const FileDescriptor context(::fsopen("fuse", FSOPEN_CLOEXEC));
   const FileDescriptor device(::open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   const auto set_option = [&](const char* name, const std::string& value) {
     return ::fsconfig(context.get(), FSCONFIG_SET_STRING, name, value.c_str(), 0) == 0;
   };
   alignas(fuse_in_header) std::array<char, FUSE_MIN_READ_BUFFER> request{};
-  return set_option("fd", std::to_string(device.get())) && set_option("rootmode", "40000") &&
-         set_option("user_id", "0") && set_option("group_id", "0") && create_superblock(context) == 0 &&
-         ::read(device.get(), request.data(), request.size()) > 0 &&
-         (get_offered_flags(reinterpret_cast<const fuse_in_header*>(request.data())) & kReceiveSyncfs) != 0;
+  const bool has_request = set_option("fd", std::to_string(device.get())) &&
+                           set_option("rootmode", "40000") && set_option("user_id", "0") &&
+                           set_option("group_id", "0") && create_superblock(context) == 0 &&
+                           ::read(device.get(), request.data(), request.size()) > 0;
+  if (!has_request) return {};
+  return get_offered_features(reinterpret_cast<const fuse_in_header*>(request.data()));
 }
 
 Status mount_on_loop_device(const std::filesystem::path& source, const std::filesystem::path& mount_point,

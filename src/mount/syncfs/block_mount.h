@@ -6,13 +6,14 @@
 #include <functional>
 
 #include "base/common/result.h"
+#include "mount/kernel/init_flags.h"
 
 namespace shoal {
 
 // Succeeds if this process may mount fuseblk, and the kernel sends SYNCFS to such a mount.
-Status check_block_mount_support();
-// True if the kernel would offer FUSE_HAS_SYNCFS to a mount of this process.
-bool is_syncfs_flag_offered();
+Status check_block_mount_support(const FuseFeatures& features);
+// Returns what the kernel would offer to a mount of this process, or no features if it may not mount.
+FuseFeatures probe_fuse_features();
 
 // Calls `mount_device` in a temporary mount namespace in which the file `source` is a new, empty loop device,
 // and moves the mount that it has made on `mount_point` to the caller's namespace. So the mount table shows
