@@ -68,16 +68,20 @@ add_shoal_module(tools/cli shoal_fsck shoal_bench shoal_config shoal_mount shoal
 
 set_source_files_properties(src/base/common/version.cc PROPERTIES COMPILE_DEFINITIONS SHOAL_VERSION="${PROJECT_VERSION}")
 
-add_executable(shoal src/tools/cli/main.cc)
-target_link_libraries(shoal PRIVATE shoal_cli shoal_warnings)
+# The client build (cmake/client.cmake) links the same object.
+add_library(shoal_main OBJECT src/tools/cli/main.cc)
 # Faster than glibc's allocator and than mimalloc (journal/cpu.md). A sanitizer needs its own allocator.
 if(NOT SHOAL_SANITIZER)
-  target_link_libraries(shoal PRIVATE ${TCMALLOC_LIBRARY})
+  target_link_libraries(shoal_main INTERFACE ${TCMALLOC_LIBRARY})
 endif()
+target_link_libraries(shoal_main PUBLIC shoal_cli PRIVATE shoal_warnings)
+add_executable(shoal)
+target_link_libraries(shoal PRIVATE shoal_main)
 
 # A package must name a maintainer. The address is a placeholder.
 set(CPACK_PACKAGE_CONTACT "The ShoalFS developers <shoalfs@example.org>")
 include(cmake/library.cmake)
+include(cmake/client.cmake)
 include(cmake/install.cmake)
 include(cmake/package.cmake)
 

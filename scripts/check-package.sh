@@ -1,13 +1,14 @@
 #!/bin/bash
-# Builds the Debian package, extracts it into a temporary directory, and checks its units, documents, library,
-# example and mount helper against a local cluster. It does not install the package.
+# Builds the packages, extracts shoalfs into a temporary directory, and checks its units, documents, library,
+# example and mount helper against a local cluster. Then it runs check-client-packages.sh.
+# It installs no ShoalFS package on the host.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
-install_packages run
+install_packages run faults
 "$REPOSITORY_ROOT/scripts/package.sh"
-package_path=$(echo "$BUILD_DIRECTORY"/package/*.deb)
+package_path=$(echo "$BUILD_DIRECTORY"/package/shoalfs_*.deb)
 work_directory=$(mktemp -d)
 prefix=$work_directory/root/usr
 cluster_directory=$work_directory/cluster
@@ -63,6 +64,15 @@ check_mount_helper() {
     exit_with_error "the mount shows wrong content for results/sample-7.vcf"
 }
 
+check_client_packages() {
+  if [[ ! -w /dev/fuse ]] || ! unshare --mount true; then
+    echo "Skipping the client packages: they require /dev/fuse and a mount namespace"
+    return
+  fi
+  mkdir "$work_directory/client"
+  unshare --mount "$REPOSITORY_ROOT/scripts/check-client-packages.sh" "$cluster_directory" "$work_directory/client"
+}
+
 dpkg-deb --extract "$package_path" "$work_directory/root"
 check_exported_symbols
 check_units
@@ -70,4 +80,5 @@ check_documents
 "$prefix/bin/shoal" cluster up "$cluster_directory" --servers 3
 check_example
 check_mount_helper
-echo "Checked $package_path"
+check_client_packages
+echo "Checked the packages in $BUILD_DIRECTORY/package"

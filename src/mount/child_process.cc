@@ -1,13 +1,25 @@
 #include "mount/child_process.h"
 
 #include <spawn.h>
+#include <sys/auxv.h>
 #include <unistd.h>
 
+#include <cstdlib>
 #include <string>
 
 #include "mount/procfs/mount_point.h"
 
 namespace shoal {
+namespace {
+
+// In the client archive, the kernel has executed the dynamic loader itself, and so has loaded no interpreter.
+// packaging/archive/launcher.c sets the variable.
+const char* get_executable_path() {
+  const char* launcher_path = std::getenv("SHOAL_LAUNCHER");  // NOLINT(concurrency-mt-unsafe): never changed.
+  return launcher_path != nullptr && ::getauxval(AT_BASE) == 0 ? launcher_path : "/proc/self/exe";
+}
+
+}  // namespace
 
 int spawn_child_process(std::string_view process_name, const std::array<int, 3>& descriptors,
                         pid_t* process_id) {
@@ -27,7 +39,7 @@ int spawn_child_process(std::string_view process_name, const std::array<int, 3>&
   std::string name(process_name);
   const std::array<char*, 2> arguments{name.data(), nullptr};
   const int error_number =
-      ::posix_spawn(process_id, "/proc/self/exe", &actions, &attributes, arguments.data(), environ);
+      ::posix_spawn(process_id, get_executable_path(), &actions, &attributes, arguments.data(), environ);
   ::posix_spawnattr_destroy(&attributes);
   ::posix_spawn_file_actions_destroy(&actions);
   return error_number;
