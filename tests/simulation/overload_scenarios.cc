@@ -1,0 +1,260 @@
+// Counts the requests with which many clients react to one slow, replaced or failed leader.
+// journal/overload-feedback.md has the results. SHOAL_OVERLOAD_CLIENTS sets the number of clients.
+#include "client/cache/file_cache.h"
+#include "client/cache/file_watches.h"
+#include "rpc/message_codec.h"
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr SetId kSetCount = 8;
+constexpr SetId kTargetSetId = 2;
+constexpr int kSharedDirectoriesPerSet = 6;
+constexpr int kSharedReadsPerOperation = 6;
+constexpr Duration kMeanOperationPeriod = 540ms;
+constexpr Duration kPhaseDuration = 10s;
+
+int read_parameter(const char* variable_name, int default_value) {
+  const char* text = std::getenv(variable_name);
+  return text == nullptr ? default_value : std::stoi(text);
+}
+
+class WatchedFile final : public FileCache {
+ public:
+  explicit WatchedFile(EventLoop& loop) : loop_(loop) {}
+
+  void add_attributes(const Attributes& /*attributes*/) override {}
+  Task<> wait_until_applied() override { co_return; }
+  [[nodiscard]] bool has_unapplied_attributes() const override { return false; }
+  void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
+  void extend_watch(MonotonicTime expiry_time) override {
+    if (expiry_time_ && loop_.now() >= *expiry_time_) ++expiry_count;
+    expiry_time_ = expiry_time;
+  }
+  Task<> remove_pages(PageRanges /*pages*/) override { co_return; }
+  [[nodiscard]] bool has_buffered_writes() const override { return false; }
+  Task<> drain_writes() override { co_return; }
+
+  int expiry_count = 0;
+
+ private:
+  EventLoop& loop_;
+  std::optional<MonotonicTime> expiry_time_;
+};
+
+std::string classify_request(const simulator::Packet& packet, const pb::SetRequest& request) {
+  if (packet.type == simulator::PacketType::kOneWay) return "announcement";
+  if (request.ping().is_long_poll()) return "long_poll";
+  if (request.ping().waits_for_leadership()) return "probe";
+  if (request.has_get_permissions()) return "owner_read";
+  const auto* field = pb::SetRequest::descriptor()->FindFieldByNumber(request.operation_case());
+  return field == nullptr ? "unknown" : std::string(field->name());
+}
+
+// Each client watches one private file on each set. In an open loop, it reads shared directories through its
+// proxy, and then one of its files at the owner.
+class OverloadTestBed : public TestBed {
+ public:
+  explicit OverloadTestBed(Simulation& simulation)
+      : TestBed(simulation, generate_cluster_options(simulation, kSetCount, kNeverWideningThreshold),
+                kNoWorkers) {
+    std::vector<InodeId> parent_ids;
+    for (SetId set_id = 1; set_id <= kSetCount; ++set_id) {
+      parent_ids.push_back(create_owned_directory(set_id));
+      for (int index = 0; index < kSharedDirectoriesPerSet; ++index)
+        shared_ids_.push_back(create_owned_directory(set_id));
+    }
+    std::vector<std::pair<ClientConnection, std::vector<InodeId>>> clients;
+    for (int index = 0; index < client_count_; ++index) {
+      const ClientConnection connection = connect_client(fmt::format("mount{}", index));
+      std::vector<InodeId> file_ids;
+      for (SetId set_id = 1; set_id <= kSetCount; ++set_id) {
+        const Location location = find_name_on_set(parent_ids[set_id - 1], set_id);
+        file_ids.push_back(
+            expect_value(simulation.run_task(connection.client.create(location, {})), "create").inode_id);
+      }
+      clients.emplace_back(connection, file_ids);
+    }
+    for (const auto& [connection, file_ids] : clients)
+      connection.machine.get_process().spawn(run_client(connection.client, file_ids));
+    simulation.run_for(25s);
+    target = get_cluster().find_leader(kTargetSetId);
+    expect_true(target != nullptr, "set {} has no leader", kTargetSetId);
+    for (const Node* node : get_cluster().list_members(kTargetSetId))
+      queue_end_times_[node->get_address()] = {};
+    simulation.get_network().set_filter(std::bind_front(&OverloadTestBed::filter_packet, this));
+    start_phase();
+    simulation.run_for(kPhaseDuration);
+    steady_packet_period = Duration(kPhaseDuration) / packet_count_;
+    print_phase("steady");
+  }
+  ~OverloadTestBed() {
+    get_simulation().get_network().set_filter(nullptr);
+    get_simulation().end_all_processes();
+  }
+
+  // Prints the requests of each client since the last call. The sender of a "proxy:" request is a server.
+  void print_phase(std::string_view name) {
+    int expiry_count = 0;
+    for (const std::shared_ptr<WatchedFile>& file : files_) expiry_count += file->expiry_count;
+    Duration last_queue_delay{};
+    for (const auto& [address, end_time] : queue_end_times_)
+      last_queue_delay = std::max(last_queue_delay, end_time - get_simulation().now());
+    std::string line =
+        fmt::format("{} packets={:.2f} expiries={:.2f} max_latency_ms={} max_queue_ms={} last_queue_ms={}",
+                    name, 1.0 * packet_count_ / client_count_, 1.0 * expiry_count / client_count_,
+                    max_latency_ / 1ms, max_queue_delay_ / 1ms, last_queue_delay / 1ms);
+    for (const auto& [kind, count] : request_counts_)
+      line += fmt::format(" {}={:.2f}", kind, 1.0 * count / client_count_);
+    fmt::print("{}\n", line);
+    std::fflush(stdout);
+    expect_true(failure_count_ == 0, "{} operations failed", failure_count_);
+    start_phase();
+  }
+
+  Node* target = nullptr;
+  Duration steady_packet_period{};
+  // These apply to requests, replies and pushes, and not to replication.
+  Duration packet_delay{};         // At the target.
+  Duration packet_service_time{};  // At each member of its set, in one queue for both directions.
+
+ private:
+  InodeId create_owned_directory(SetId owner_id) {
+    while (true) {
+      const InodeId inode_id = create_file(find_name_on_set(kRootInodeId, owner_id), S_IFDIR);
+      if (find_owner(get_slot(inode_id)) == owner_id) return inode_id;
+    }
+  }
+
+  void start_phase() {
+    request_counts_.clear();
+    packet_count_ = 0;
+    max_latency_ = max_queue_delay_ = {};
+    for (const std::shared_ptr<WatchedFile>& file : files_) file->expiry_count = 0;
+  }
+
+  std::optional<Duration> filter_packet(const simulator::Packet& packet) {
+    if (packet.service != Service::kSet && packet.service != Service::kClient &&
+        packet.service != Service::kRelay)
+      return 0s;
+    const bool is_at_target = packet.connection->server_address == target->get_address();
+    if (packet.is_to_server() && packet.service == Service::kSet) {
+      const pb::SetRequest request = *decode_body<pb::SetRequest>(packet.message.body);
+      const bool is_from_client = packet.get_source().starts_with("mount");
+      const std::string_view destination = is_at_target                       ? "target"
+                                           : request.set_id() == kTargetSetId ? "peer"
+                                                                              : "other";
+      ++request_counts_[fmt::format("{}.{}{}", destination,
+                                    is_from_client ? "" : "proxy:", classify_request(packet, request))];
+    }
+    Duration delay{};
+    const Duration now = get_simulation().now();
+    for (auto& [address, end_time] : queue_end_times_) {
+      if (address != packet.get_source() && address != packet.get_destination()) continue;
+      end_time = std::max(end_time, now) + packet_service_time;
+      max_queue_delay_ = std::max(max_queue_delay_, end_time - now);
+      delay = std::max(delay, end_time - now);
+    }
+    if (packet.get_source() != target->get_address() && packet.get_destination() != target->get_address())
+      return delay;
+    ++packet_count_;
+    return delay + packet_delay;
+  }
+
+  Task<> run_client(Client& client, std::vector<InodeId> file_ids) {
+    EventLoop& loop = client.get_router().get_loop();
+    co_await sleep_for(loop, get_simulation().get_random().generate_duration(0s, 5s));
+    std::vector<std::unique_ptr<OpenFile>> handles;
+    for (const InodeId inode_id : file_ids) {
+      const auto file = std::make_shared<WatchedFile>(loop);
+      files_.push_back(file);
+      handles.push_back(client.open_file(inode_id));
+      const Status status = co_await client.get_watches().start_watch(inode_id, file, {});
+      if (!status) ++failure_count_;
+    }
+    TaskScope operations;
+    while (true) {
+      co_await sleep_for(loop, get_simulation().get_random().generate_duration(0s, 2 * kMeanOperationPeriod));
+      operations.spawn(run_reads(client, *handles[loop.generate_random() % handles.size()]));
+    }
+  }
+
+  Task<> run_reads(Client& client, OpenFile& file) {
+    EventLoop& loop = client.get_router().get_loop();
+    const MonotonicTime start_time = loop.now();
+    for (int index = 0; index < kSharedReadsPerOperation; ++index) {
+      const auto permissions =
+          co_await client.get_permissions(shared_ids_[loop.generate_random() % shared_ids_.size()]);
+      if (!permissions) ++failure_count_;
+    }
+    const Result<Bytes> content = co_await file.read(0, 1);
+    if (!content) ++failure_count_;
+    max_latency_ = std::max(max_latency_, loop.now() - start_time);
+  }
+
+  const int client_count_ = read_parameter("SHOAL_OVERLOAD_CLIENTS", 16);
+  std::vector<InodeId> shared_ids_;
+  std::vector<std::shared_ptr<WatchedFile>> files_;
+  std::map<std::string, int> request_counts_;
+  int packet_count_ = 0;
+  int failure_count_ = 0;
+  Duration max_latency_{};
+  Duration max_queue_delay_{};
+  std::map<Address, Duration> queue_end_times_;
+};
+
+void run_reactions_to_leader(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
+  const auto find_target = [&] {
+    test_bed.target = test_bed.get_cluster().find_leader(kTargetSetId);
+    expect_true(test_bed.target != nullptr, "set {} has no leader", kTargetSetId);
+  };
+  // Longer than the exclusion of a proxy.
+  const auto recover = [&] {
+    simulation.run_for(35s);
+    test_bed.print_phase("recovery");
+    find_target();
+  };
+  for (const Duration delay : {75ms, 200ms}) {
+    test_bed.packet_delay = delay;
+    simulation.run_for(kPhaseDuration);
+    test_bed.packet_delay = 0s;
+    test_bed.print_phase(fmt::format("delay{}", 2 * delay / 1ms));
+    recover();
+  }
+
+  Cluster::stop_node(*test_bed.target, [] {});
+  simulation.run_for(kPhaseDuration);
+  test_bed.print_phase("handover");
+  test_bed.get_cluster().start_all_nodes();
+  recover();
+
+  simulation.get_network().isolate(test_bed.target->get_address());
+  simulation.run_for(kPhaseDuration);
+  test_bed.print_phase("failover");
+}
+
+// For 2 s, each member of one set handles half of the leader's steady packet rate, and then
+// SHOAL_OVERLOAD_CAPACITY times that rate.
+void run_reactions_to_capped_set(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
+  test_bed.packet_service_time = 2 * test_bed.steady_packet_period;
+  simulation.run_for(2s);
+  test_bed.packet_service_time =
+      test_bed.steady_packet_period / read_parameter("SHOAL_OVERLOAD_CAPACITY", 100);
+  simulation.run_for(kPhaseDuration - 2s);
+  test_bed.print_phase("capped");
+  simulation.run_for(2 * kPhaseDuration);
+  test_bed.print_phase("capped_middle");
+  simulation.run_for(kPhaseDuration);
+  test_bed.print_phase("capped_later");
+}
+
+const DirectedScenarios kScenarios{{"reactions-to-leader", run_reactions_to_leader},
+                                   {"reactions-to-capped-set", run_reactions_to_capped_set}};
+
+}  // namespace
+}  // namespace shoal::simulation
