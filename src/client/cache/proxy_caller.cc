@@ -10,6 +10,8 @@ constexpr int kCandidateCount = 8;
 // The owner is asked too after this long. It doubles with each excluded proxy, so that an overloaded client
 // or volume does not cause a series of changes, each of which empties the cache.
 constexpr Duration kFallbackDelay = 250ms;
+constexpr Duration kMaxOwnerWait = 10s;
+constexpr Duration kProxyCheckPeriod = 50ms;
 constexpr std::size_t kMaxDoublingCount = 3;
 constexpr Duration kExclusionPeriod = 30s;
 
@@ -49,6 +51,13 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
   TaskScope calls;
   calls.spawn(store_reply(router_.call_set(proxy_id, std::move(proxy_request)), proxy_reply, replied));
   if (!proxy_reply) co_await replied.wait_for(fallback_delay);
+  // A proxy that has just answered a probe or another request is probably waiting for the owner, which one
+  // more read would delay.
+  if (router_.has_recent_answer(proxy_id)) {
+    const MonotonicTime deadline = loop.now() + kMaxOwnerWait;
+    while (!proxy_reply && loop.now() < deadline && !router_.is_unreachable(proxy_id, SetAccess::kCommit))
+      co_await replied.wait_for(kProxyCheckPeriod);
+  }
   if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
 
   const MonotonicTime fallback_time = loop.now();
