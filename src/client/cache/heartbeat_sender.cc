@@ -28,8 +28,10 @@ bool HeartbeatSender::take_due_heartbeat() {
 void HeartbeatSender::start_renewals(std::map<SetId, Handler> handlers) {
   if (const SetId proxy_id = handlers.size() > 1 ? proxies_.choose_proxy() : kNoSet; proxy_id != kNoSet)
     return tasks_.spawn(send_heartbeat(proxy_id, std::move(handlers)));
-  for (auto& [set_id, handler] : handlers)
+  for (auto& [set_id, handler] : handlers) {
+    session_.renewer.announce_session(set_id);
     tasks_.spawn(renew_directly(set_id, session_.renewer.make_renewal(set_id), std::move(handler)));
+  }
 }
 
 Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> handlers) {
@@ -55,11 +57,11 @@ Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> 
   for (int index = 0; index < request.heartbeat().renewals_size(); ++index) {
     const pb::ClientHeartbeat::Renewal& renewal = request.heartbeat().renewals(index);
     const SetId set_id = renewal.set_id();
+    session_.renewer.announce_session(set_id, kRelayedAnnouncementPeriod);
     if (index >= answers.size() || answers[index].epoch() == 0) {
       tasks_.spawn(renew_directly(set_id, renewal.holder(), std::move(handlers[set_id])));
       continue;
     }
-    session_.renewer.announce_session(set_id, kRelayedAnnouncementPeriod);
     for (const InodeId inode_id : renewal.holder().open_inode_ids())
       session_.record_handle_renewal(inode_id, reply.send_time);
     handlers[set_id](answers[index], reply.send_time);
@@ -81,7 +83,6 @@ Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest reques
 }
 
 Task<> HeartbeatSender::renew_directly(SetId set_id, pb::RenewLeases::Holder holder, Handler handler) {
-  session_.renewer.announce_session(set_id);
   holder.clear_open_inode_ids();
   const SetReply reply = co_await session_.renewer.renew_leases(set_id, std::move(holder));
   const auto& answers = reply.response.watch_renewals();
