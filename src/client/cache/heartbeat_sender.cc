@@ -36,6 +36,9 @@ void HeartbeatSender::start_renewals(std::map<SetId, Handler> handlers) {
 
 Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> handlers) {
   EventLoop& loop = session_.get_loop();
+  // A heartbeat for one set repeats a renewal that was not answered, and the proxy waits longer for it. One
+  // with releases is repeated directly, because make_renewal returns each release once.
+  const bool is_repetition = handlers.size() == 1;
   std::map<SetId, std::vector<InodeId>> open_inode_ids = session_.list_due_handles(loop.now() + kHandleLead);
   pb::SetRequest request;
   request.set_session_id(session_.id);
@@ -50,14 +53,20 @@ Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> 
   const SetReply reply = co_await call_proxy(proxy_id, request);
   const auto& answers = reply.response.watch_renewals();
   if (answers.empty()) {
-    proxies_.exclude_proxy(proxy_id);
-  } else {
+    if (!is_repetition) proxies_.exclude_proxy(proxy_id);
+  } else if (!is_repetition) {
     next_heartbeat_time_ = loop.now() + reply.response.next_relay_ms() * 1ms - kHeartbeatLead;
   }
   for (int index = 0; index < request.heartbeat().renewals_size(); ++index) {
     const pb::ClientHeartbeat::Renewal& renewal = request.heartbeat().renewals(index);
     const SetId set_id = renewal.set_id();
     session_.renewer.announce_session(set_id, kRelayedAnnouncementPeriod);
+    if (index < answers.size() && answers[index].epoch() == 0 && !is_repetition &&
+        renewal.holder().releases().empty()) {
+      std::map<SetId, Handler> repeated_handlers{{set_id, std::move(handlers[set_id])}};
+      tasks_.spawn(send_heartbeat(proxy_id, std::move(repeated_handlers)));
+      continue;
+    }
     if (index >= answers.size() || answers[index].epoch() == 0) {
       tasks_.spawn(renew_directly(set_id, renewal.holder(), std::move(handlers[set_id])));
       continue;
@@ -69,6 +78,8 @@ Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> 
 }
 
 Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest request) {
+  const Duration max_duration =
+      kProxyTimeout + (request.heartbeat().renewals_size() == 1 ? kLongWatchTerm : 0s);
   const Promise<SetReply> result(session_.get_loop());
   const auto send_request = [&]() -> Task<> {
     SetReply reply = co_await session_.router.call_set(proxy_id, std::move(request));
@@ -76,7 +87,7 @@ Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest reques
   };
   Timer timeout(session_.get_loop());
   if (is_enforced(SafetyRule::kRenewDirectlyWithoutProxy))
-    timeout.start(kProxyTimeout, [&result] { result.set_value(SetReply()); });
+    timeout.start(max_duration, [&result] { result.set_value(SetReply()); });
   TaskScope call;
   call.spawn(send_request());
   co_return co_await result.get_future();

@@ -33,6 +33,13 @@ Task<> HeartbeatRelay::relay_heartbeat(const pb::ClientHeartbeat& heartbeat, pb:
     relay->request_size += renewal.holder().ByteSizeLong();
   }
   co_await round->finished.wait();
+  // A heartbeat for one set repeats an unanswered renewal. Its sender would otherwise call the slow set
+  // itself.
+  if (positions.size() == 1) {
+    const MonotonicTime deadline = context_.loop.now() + kLongWatchTerm - kRelayTimeout;
+    while (!positions.front().first->response.has_outcome() && context_.loop.now() < deadline)
+      co_await round->finished.wait_for(deadline - context_.loop.now());
+  }
   for (const auto& [relay, index] : positions) {
     pb::WatchRenewal& answer = *response.add_watch_renewals();
     if (index < relay->response.watch_renewals_size()) answer = relay->response.watch_renewals(index);
@@ -53,16 +60,19 @@ Task<> HeartbeatRelay::run_round(std::shared_ptr<Round> round) {
   if (round->finished_count < round->relays.size()) co_await round->finished.wait_for(kRelayTimeout);
   round->finished.notify_all();
   // A late request continues its search for a leader, which the next round needs.
-  if (round->finished_count < round->relays.size()) co_await round->finished.wait_for(kLeaseRenewalPeriod);
+  const MonotonicTime deadline = context_.loop.now() + kLongWatchTerm;
+  while (round->finished_count < round->relays.size() && context_.loop.now() < deadline)
+    co_await round->finished.wait_for(deadline - context_.loop.now());
 }
 
 Task<> HeartbeatRelay::send_relay(Round& round, Relay& relay) {
-  if (context_.layout.find_set(relay.set_id) != nullptr && !context_.router.is_unreachable(relay.set_id)) {
+  if (context_.layout.find_set(relay.set_id) != nullptr) {
     relay.request.mutable_lease_request()->set_proxy_set_id(context_.state.get_set_id());
     relay.request.mutable_renew_leases()->set_relayed_incarnation_id(context_.state.get_incarnation().id());
     SetReply reply = co_await context_.router.call_set(relay.set_id, relay.request);
     if (reply.get_status()) relay.response = std::move(reply.response);
   }
+  relay.response.mutable_outcome();  // Marks the relay as finished.
   if (++round.finished_count == round.relays.size()) round.finished.notify_all();
 }
 
