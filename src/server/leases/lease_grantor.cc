@@ -89,7 +89,7 @@ void LeaseGrantor::queue_access_time(const pb::AccessTimeChange& change) {
 }
 
 // A lease that has expired is not waited for, but its recall is queued too, since a renewal would extend it.
-void LeaseGrantor::start_recall(const LeaseKey& key) {
+void LeaseGrantor::start_recall(const LeaseKey& key, bool is_deferred) {
   const auto holders = holders_.extract(key);
   if (!holders) return;
   grant_order_.erase(holders.mapped().grant_position);
@@ -100,10 +100,21 @@ void LeaseGrantor::start_recall(const LeaseKey& key) {
     Session& session = position->second;
     session.queued_recalls.emplace(++last_recall_id_, key);
     if (session.queued_recalls.size() > kMaxQueuedRecallCount) end_epoch(session);
-    add_pending_recall({key, last_recall_id_}, session_id, session.proxy_set_id,
-                       std::min(lease.lifetime_end, session.renewed_at + add_clock_error(lease.term)),
-                       kRecallRepeatPeriod);
+    const RecallId id{key, last_recall_id_};
+    const MonotonicTime deadline =
+        std::min(lease.lifetime_end, session.renewed_at + add_clock_error(lease.term));
+    if (!is_deferred) {
+      add_pending_recall(id, session_id, session.proxy_set_id, deadline, kRecallRepeatPeriod);
+    } else if (deadline > context_.loop.now()) {
+      pending_recalls_.emplace(id, PendingRecall{session_id, deadline, Notifier(context_.loop), is_deferred});
+      tasks_.spawn(expire_recall(id, deadline));
+    }
   }
+}
+
+Task<> LeaseGrantor::expire_recall(RecallId id, MonotonicTime deadline) {
+  while (context_.loop.now() < deadline) co_await sleep_for(context_.loop, deadline - context_.loop.now());
+  finish_recall(id);
 }
 
 void LeaseGrantor::start_inherited_recall(const LeaseKey& key, std::uint64_t session_id, SetId proxy_set_id,
@@ -191,6 +202,12 @@ Duration LeaseGrantor::get_remaining_recall_time(const LeaseKey& key) const {
 }
 
 Task<> LeaseGrantor::wait_for_recalls(LeaseKey key) {
+  for (auto next = pending_recalls_.lower_bound({key, 0});
+       next != pending_recalls_.end() && next->first.first == key;) {
+    auto& [id, pending] = *next++;
+    if (std::exchange(pending.is_deferred, false))
+      tasks_.spawn(deliver_recall(id, pending.session_id, kNoSet, pending.deadline, kRecallRepeatPeriod));
+  }
   while (has_pending_recall(key)) {
     auto& [id, pending] = *pending_recalls_.lower_bound({key, 0});
     if (const Duration remaining_time = pending.deadline - context_.loop.now(); remaining_time > 0s) {

@@ -49,7 +49,9 @@ class LeaseGrantor {
   void queue_access_time(const pb::AccessTimeChange& change);
 
   // Recalls the leases on `key`, in the background.
-  void start_recall(const LeaseKey& key);
+  // With `is_deferred`, which requires that the holders are clients, only their renewals carry the recall
+  // until wait_for_recalls is called for `key`.
+  void start_recall(const LeaseKey& key, bool is_deferred = false);
   // As start_recall, for a lease that another leader may have granted, and that ends by `deadline`. Its
   // holder is the client `session_id`, or else the set `proxy_set_id`.
   void start_inherited_recall(const LeaseKey& key, std::uint64_t session_id, SetId proxy_set_id,
@@ -89,6 +91,7 @@ class LeaseGrantor {
     std::uint64_t session_id = 0;  // 0 for an inherited lease.
     MonotonicTime deadline;
     Notifier finished;
+    bool is_deferred = false;
   };
   using RecallId = std::pair<LeaseKey, std::uint64_t>;
 
@@ -97,6 +100,7 @@ class LeaseGrantor {
                           MonotonicTime deadline, Duration repeat_period);
   Task<> deliver_recall(RecallId id, std::uint64_t session_id, SetId proxy_set_id, MonotonicTime deadline,
                         Duration repeat_period);
+  Task<> expire_recall(RecallId id, MonotonicTime deadline);
   Task<bool> recall_from_proxy(SetId set_id, pb::ReadRecall recall);
   void finish_recall(const RecallId& id);
   Task<> remove_idle_sessions();

@@ -166,8 +166,12 @@ Task<SetReply> LeaseProxy::call_owner(SetId set_id, pb::SetRequest request, cons
   const std::uint64_t recall_count = holder_.get_recall_count();
   SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
   if (!reply.response.has_lease()) co_return reply;
+  const auto session = holder_.get_sessions().find({.set_id = reply.response.lease().grantor().set_id()});
+  const bool has_new_epoch = session != holder_.get_sessions().end() &&
+                             session->second.epoch != reply.response.lease().session_epoch();
   const LeaseHolder::Update update = holder_.apply_reply(read, reply, recall_count);
-  if (is_enforced(SafetyRule::kRecallEndedProxyLeases)) recall_from_clients(update.ended_leases);
+  if (is_enforced(SafetyRule::kRecallEndedProxyLeases))
+    recall_from_clients(update.ended_leases, /*is_deferred=*/has_new_epoch);
   const pb::LeaseGrant& grant = reply.response.lease();
   for (const pb::AccessTimeChange& change : grant.access_time_changes()) grantor_.queue_access_time(change);
   min_expiry_time_ = std::min(min_expiry_time_, reply.send_time + grant.term_ms() * 1ms);
@@ -209,13 +213,14 @@ void LeaseProxy::end_expiring_sessions() {
       min_expiry_time_ = std::min(min_expiry_time_, expiry_time);
     }
   }
-  for (const GrantorId& grantor : expiring_grantors) recall_from_clients(holder_.end_session(grantor));
+  for (const GrantorId& grantor : expiring_grantors)
+    recall_from_clients(holder_.end_session(grantor), /*is_deferred=*/true);
 }
 
-void LeaseProxy::recall_from_clients(const LeaseList& ended_leases) {
+void LeaseProxy::recall_from_clients(const LeaseList& ended_leases, bool is_deferred) {
   for (const std::shared_ptr<ReadLease>& lease : ended_leases) {
     if (lease->reply.response.outcome().attributes().has_directory()) add_move_watches(lease->key);
-    grantor_.start_recall(lease->key);
+    grantor_.start_recall(lease->key, is_deferred);
   }
 }
 

@@ -60,7 +60,9 @@ class LeaseProxy {
   Task<SetReply> call_owner(SetId set_id, pb::SetRequest request, const LeasedRead* read);
   Task<> renew_session(SetId set_id);
   void end_expiring_sessions();
-  void recall_from_clients(const LeaseList& ended_leases);
+  // `is_deferred` is for keys that have probably not changed. Before a change, their owner calls
+  // serve_recall, which pushes the recall.
+  void recall_from_clients(const LeaseList& ended_leases, bool is_deferred = false);
   void add_move_watches(const LeaseKey& key);
 
   LeaderContext& context_;
