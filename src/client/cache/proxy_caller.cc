@@ -10,10 +10,13 @@ constexpr int kCandidateCount = 8;
 // The owner is asked too after this long. It doubles with each excluded proxy, so that an overloaded client
 // or volume does not cause a series of changes, each of which empties the cache.
 constexpr Duration kFallbackDelay = 250ms;
-constexpr Duration kMaxOwnerWait = 10s;
-constexpr Duration kProxyCheckPeriod = 50ms;
 constexpr std::size_t kMaxDoublingCount = 3;
 constexpr Duration kExclusionPeriod = 30s;
+// A proxy fetches twice for a reader that arrives during a fetch.
+constexpr int kMaxFetchCount = 2;
+// The wait for an owner that answers nobody adds to the request timeout, so it is a fraction of that.
+constexpr Duration kMaxOwnerWait = 10s;
+constexpr int kOwnerWaitDivisor = 16;
 
 Task<> store_reply(Task<SetReply> call, std::optional<SetReply>& reply, Notifier& replied) {
   reply = co_await call;
@@ -40,6 +43,25 @@ void ProxyCaller::exclude_proxy(SetId proxy_id) {
   exclusion_end_times_[proxy_id] = router_.get_loop().now() + kExclusionPeriod;
 }
 
+Task<> ProxyCaller::wait_for_owner(SetId owner_id) {
+  EventLoop& loop = router_.get_loop();
+  const auto [position, is_new] = owner_pings_.try_emplace(owner_id);
+  if (is_new) position->second = std::make_shared<OwnerPing>(OwnerPing{.finished = Notifier(loop)});
+  const std::shared_ptr<OwnerPing> ping = position->second;
+  if (is_new) tasks_.spawn(ping_owner(owner_id, ping));
+  if (!ping->round_trip_time) co_await ping->finished.wait();
+  co_await sleep_for(loop, kMaxFetchCount * ping->round_trip_time.value_or(0s));
+}
+
+Task<> ProxyCaller::ping_owner(SetId owner_id, std::shared_ptr<OwnerPing> ping) {
+  pb::SetRequest request;
+  request.mutable_ping();
+  const SetReply reply = co_await router_.call_set(owner_id, std::move(request));
+  ping->round_trip_time = reply.get_status() ? router_.get_loop().now() - reply.send_time : 0s;
+  owner_pings_.erase(owner_id);
+  ping->finished.notify_all();
+}
+
 Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_request,
                                        pb::SetRequest owner_request) {
   EventLoop& loop = router_.get_loop();
@@ -51,17 +73,21 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
   TaskScope calls;
   calls.spawn(store_reply(router_.call_set(proxy_id, std::move(proxy_request)), proxy_reply, replied));
   if (!proxy_reply) co_await replied.wait_for(fallback_delay);
-  // A proxy that has just answered a probe or another request is probably waiting for the owner, which one
-  // more read would delay.
-  if (router_.has_recent_answer(proxy_id)) {
-    const MonotonicTime deadline = loop.now() + kMaxOwnerWait;
-    while (!proxy_reply && loop.now() < deadline && !router_.is_unreachable(proxy_id, SetAccess::kCommit))
-      co_await replied.wait_for(kProxyCheckPeriod);
+  const Slot slot = owner_request.slot();
+  // A proxy that has just answered a probe or another request is waiting for the owner. If that is
+  // overloaded, a read from each client would keep it so.
+  if (!proxy_reply && router_.has_recent_answer(proxy_id)) {
+    const auto notify_when_overdue = [&]() -> Task<> {
+      co_await wait_for_owner(router_.find_owner(slot));
+      replied.notify_all();
+    };
+    TaskScope timeout;
+    timeout.spawn(notify_when_overdue());
+    co_await replied.wait_for(std::min(kMaxOwnerWait, router_.get_request_timeout() / kOwnerWaitDivisor));
   }
   if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
 
   const MonotonicTime fallback_time = loop.now();
-  const Slot slot = owner_request.slot();
   calls.spawn(store_reply(router_.call_slot(slot, std::move(owner_request)), owner_reply, replied));
   while (!owner_reply) {
     co_await replied.wait();

@@ -20,9 +20,21 @@ class ProxyCaller {
   Task<SetReply> call_proxy(SetId proxy_id, pb::SetRequest proxy_request, pb::SetRequest owner_request);
 
  private:
+  struct OwnerPing {
+    Notifier finished;
+    std::optional<Duration> round_trip_time;
+  };
+
+  // Returns once a proxy that reaches `owner_id` as fast as this client would have its answer. Concurrent
+  // calls share one ping.
+  Task<> wait_for_owner(SetId owner_id);
+  Task<> ping_owner(SetId owner_id, std::shared_ptr<OwnerPing> ping);
+
   Router& router_;
   std::uint64_t session_id_;
   std::map<SetId, MonotonicTime> exclusion_end_times_;
+  std::map<SetId, std::shared_ptr<OwnerPing>> owner_pings_;  // In flight.
+  TaskScope tasks_;
 };
 
 }  // namespace shoal
