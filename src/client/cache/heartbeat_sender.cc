@@ -1,12 +1,17 @@
 #include "client/cache/heartbeat_sender.h"
 
 #include "base/common/safety_rule.h"
+#include "client/cache/file_cache.h"
 #include "client/session.h"
 
 namespace shoal {
 namespace {
 
 constexpr Duration kProxyTimeout = kMaxRelayDelay + kRelayTimeout + 100ms;
+// From the start of a heartbeat. A late renewal is also sent directly after this long, because the proxy may
+// have failed, or be cut off from the grantor. Its watches are then valid for at least 0.4 s.
+constexpr Duration kRepetitionTimeout = 500ms;
+static_assert(kLeaseRenewalPeriod + kRepetitionTimeout + 450ms <= kLongWatchTerm - kSizeGracePeriod);
 // FileWatches looks for a due heartbeat every 50 ms.
 constexpr Duration kHeartbeatLead = 80ms;
 // A heartbeat includes the handles that would be due before the next one has been answered.
@@ -36,9 +41,6 @@ void HeartbeatSender::start_renewals(std::map<SetId, Handler> handlers) {
 
 Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> handlers) {
   EventLoop& loop = session_.get_loop();
-  // A heartbeat for one set repeats a renewal that was not answered, and the proxy waits longer for it. One
-  // with releases is repeated directly, because make_renewal returns each release once.
-  const bool is_repetition = handlers.size() == 1;
   std::map<SetId, std::vector<InodeId>> open_inode_ids = session_.list_due_handles(loop.now() + kHandleLead);
   pb::SetRequest request;
   request.set_session_id(session_.id);
@@ -50,36 +52,65 @@ Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> 
         std::ssize(inode_ids) <= kMaxBatchItemCount)
       renewal.mutable_holder()->mutable_open_inode_ids()->Assign(inode_ids.begin(), inode_ids.end());
   }
+  const MonotonicTime direct_renewal_time = loop.now() + kRepetitionTimeout;
   const SetReply reply = co_await call_proxy(proxy_id, request);
   const auto& answers = reply.response.watch_renewals();
   if (answers.empty()) {
-    if (!is_repetition) proxies_.exclude_proxy(proxy_id);
-  } else if (!is_repetition) {
+    proxies_.exclude_proxy(proxy_id);
+  } else {
     next_heartbeat_time_ = loop.now() + reply.response.next_relay_ms() * 1ms - kHeartbeatLead;
   }
   for (int index = 0; index < request.heartbeat().renewals_size(); ++index) {
     const pb::ClientHeartbeat::Renewal& renewal = request.heartbeat().renewals(index);
     const SetId set_id = renewal.set_id();
     session_.renewer.announce_session(set_id, kRelayedAnnouncementPeriod);
-    if (index < answers.size() && answers[index].epoch() == 0 && !is_repetition &&
-        renewal.holder().releases().empty()) {
-      std::map<SetId, Handler> repeated_handlers{{set_id, std::move(handlers[set_id])}};
-      tasks_.spawn(send_heartbeat(proxy_id, std::move(repeated_handlers)));
-      continue;
-    }
-    if (index >= answers.size() || answers[index].epoch() == 0) {
+    if (index < answers.size() && answers[index].epoch() != 0) {
+      apply_relayed_answer(renewal.holder(), answers[index], reply.send_time, handlers[set_id]);
+    } else if (index < answers.size() && answers[index].is_late()) {
+      tasks_.spawn(repeat_renewal(proxy_id, renewal, direct_renewal_time, std::move(handlers[set_id])));
+    } else {
       tasks_.spawn(renew_directly(set_id, renewal.holder(), std::move(handlers[set_id])));
-      continue;
     }
-    for (const InodeId inode_id : renewal.holder().open_inode_ids())
-      session_.record_handle_renewal(inode_id, reply.send_time);
-    handlers[set_id](answers[index], reply.send_time);
   }
 }
 
+void HeartbeatSender::apply_relayed_answer(const pb::RenewLeases::Holder& holder,
+                                           const pb::WatchRenewal& answer, MonotonicTime send_time,
+                                           const Handler& handler) {
+  for (const InodeId inode_id : holder.open_inode_ids()) session_.record_handle_renewal(inode_id, send_time);
+  handler(answer, send_time);
+}
+
+Task<> HeartbeatSender::repeat_renewal(SetId proxy_id, pb::ClientHeartbeat::Renewal renewal,
+                                       MonotonicTime direct_renewal_time, Handler handler) {
+  EventLoop& loop = session_.get_loop();
+  bool has_proxy_replied = false;
+  bool is_answered = false;
+  Notifier replied(loop);
+  const Handler handle_first_answer = [&](const pb::WatchRenewal& answer, MonotonicTime send_time) {
+    if (!std::exchange(is_answered, true)) handler(answer, send_time);
+    replied.notify_all();
+  };
+  const auto send_repetition = [&]() -> Task<> {
+    pb::SetRequest request;
+    request.set_session_id(session_.id);
+    request.mutable_heartbeat()->set_is_repetition(true);
+    *request.mutable_heartbeat()->add_renewals() = renewal;
+    const SetReply reply = co_await session_.router.call_set(proxy_id, std::move(request));
+    has_proxy_replied = true;
+    if (const auto& answers = reply.response.watch_renewals(); !answers.empty() && answers[0].epoch() != 0)
+      apply_relayed_answer(renewal.holder(), answers[0], reply.send_time, handle_first_answer);
+    replied.notify_all();
+  };
+  TaskScope calls;
+  calls.spawn(send_repetition());
+  if (!has_proxy_replied && loop.now() < direct_renewal_time)
+    co_await replied.wait_for(direct_renewal_time - loop.now());
+  if (!is_answered) calls.spawn(renew_directly(renewal.set_id(), renewal.holder(), handle_first_answer));
+  while (!is_answered) co_await replied.wait();
+}
+
 Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest request) {
-  const Duration max_duration =
-      kProxyTimeout + (request.heartbeat().renewals_size() == 1 ? kLongWatchTerm : 0s);
   const Promise<SetReply> result(session_.get_loop());
   const auto send_request = [&]() -> Task<> {
     SetReply reply = co_await session_.router.call_set(proxy_id, std::move(request));
@@ -87,7 +118,7 @@ Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest reques
   };
   Timer timeout(session_.get_loop());
   if (is_enforced(SafetyRule::kRenewDirectlyWithoutProxy))
-    timeout.start(max_duration, [&result] { result.set_value(SetReply()); });
+    timeout.start(kProxyTimeout, [&result] { result.set_value(SetReply()); });
   TaskScope call;
   call.spawn(send_request());
   co_return co_await result.get_future();

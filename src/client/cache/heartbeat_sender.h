@@ -1,5 +1,6 @@
 // Renews a session's logged watches and its handles on several sets with one request to its proxy; see
-// server/leases/heartbeat_relay.h. Whatever that leaves unanswered is renewed directly.
+// server/leases/heartbeat_relay.h. A late renewal is repeated through the proxy, so that a slow set gets one
+// request from each proxy instead of each client. Whatever remains unanswered is renewed directly.
 #pragma once
 
 #include <functional>
@@ -25,6 +26,11 @@ class HeartbeatSender {
 
  private:
   Task<> send_heartbeat(SetId proxy_id, std::map<SetId, Handler> handlers);
+  void apply_relayed_answer(const pb::RenewLeases::Holder& holder, const pb::WatchRenewal& answer,
+                            MonotonicTime send_time, const Handler& handler);
+  // Also renews directly from `direct_renewal_time` on. `handler` gets the first answer.
+  Task<> repeat_renewal(SetId proxy_id, pb::ClientHeartbeat::Renewal renewal,
+                        MonotonicTime direct_renewal_time, Handler handler);
   // The reply is empty after a timeout.
   Task<SetReply> call_proxy(SetId proxy_id, pb::SetRequest request);
   Task<> renew_directly(SetId set_id, pb::RenewLeases::Holder holder, Handler handler);

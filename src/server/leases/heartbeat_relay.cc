@@ -7,6 +7,8 @@ namespace shoal {
 namespace {
 
 constexpr std::size_t kMaxRelaySize = 256 * kKiB;  // Further holders go into another request.
+// The clients of a round get their replies together, so their repetitions arrive together.
+constexpr Duration kRepetitionDelay = 10ms;
 
 }  // namespace
 
@@ -18,11 +20,11 @@ Duration HeartbeatRelay::get_time_to_next_period() const {
 }
 
 Task<> HeartbeatRelay::relay_heartbeat(const pb::ClientHeartbeat& heartbeat, pb::SetResponse& response) {
-  if (!next_round_) {
-    next_round_ = std::make_shared<Round>(Round{.finished = Notifier(context_.loop)});
-    tasks_.spawn(run_round(next_round_));
-  }
-  const std::shared_ptr<Round> round = next_round_;
+  const SetId repeated_set_id = heartbeat.is_repetition() ? heartbeat.renewals(0).set_id() : kNoSet;
+  const auto [position, is_new] = next_rounds_.try_emplace(repeated_set_id);
+  if (is_new) position->second = std::make_shared<Round>(Round{.finished = Notifier(context_.loop)});
+  const std::shared_ptr<Round> round = position->second;
+  if (is_new) tasks_.spawn(run_round(round, repeated_set_id));
   std::vector<std::pair<const Relay*, int>> positions;
   for (const pb::ClientHeartbeat::Renewal& renewal : heartbeat.renewals()) {
     Relay*& relay = round->last_relays[renewal.set_id()];
@@ -33,16 +35,10 @@ Task<> HeartbeatRelay::relay_heartbeat(const pb::ClientHeartbeat& heartbeat, pb:
     relay->request_size += renewal.holder().ByteSizeLong();
   }
   co_await round->finished.wait();
-  // A heartbeat for one set repeats an unanswered renewal. Its sender would otherwise call the slow set
-  // itself.
-  if (positions.size() == 1) {
-    const MonotonicTime deadline = context_.loop.now() + kLongWatchTerm - kRelayTimeout;
-    while (!positions.front().first->response.has_outcome() && context_.loop.now() < deadline)
-      co_await round->finished.wait_for(deadline - context_.loop.now());
-  }
   for (const auto& [relay, index] : positions) {
     pb::WatchRenewal& answer = *response.add_watch_renewals();
     if (index < relay->response.watch_renewals_size()) answer = relay->response.watch_renewals(index);
+    answer.set_is_late(!relay->is_finished);
     if (is_enforced(SafetyRule::kRelayAfterHeartbeat)) continue;
     pb::WatchRenewal& earlier_answer =
         earlier_answers_[{relay->request.renew_leases().holders(index).holder_id(), relay->set_id}];
@@ -52,27 +48,28 @@ Task<> HeartbeatRelay::relay_heartbeat(const pb::ClientHeartbeat& heartbeat, pb:
   response.set_next_relay_ms(get_time_to_next_period() / 1ms);
 }
 
-Task<> HeartbeatRelay::run_round(std::shared_ptr<Round> round) {
-  co_await sleep_for(context_.loop, std::min(get_time_to_next_period(), kMaxRelayDelay));
-  next_round_.reset();
+Task<> HeartbeatRelay::run_round(std::shared_ptr<Round> round, SetId repeated_set_id) {
+  const bool is_repetition = repeated_set_id != kNoSet;
+  co_await sleep_for(context_.loop,
+                     is_repetition ? kRepetitionDelay : std::min(get_time_to_next_period(), kMaxRelayDelay));
+  next_rounds_.erase(repeated_set_id);
   TaskScope calls;
   for (Relay& relay : round->relays) calls.spawn(send_relay(*round, relay));
-  if (round->finished_count < round->relays.size()) co_await round->finished.wait_for(kRelayTimeout);
+  if (round->finished_count < round->relays.size())
+    co_await round->finished.wait_for(is_repetition ? kLeaseRenewalPeriod : kRelayTimeout);
   round->finished.notify_all();
   // A late request continues its search for a leader, which the next round needs.
-  const MonotonicTime deadline = context_.loop.now() + kLongWatchTerm;
-  while (round->finished_count < round->relays.size() && context_.loop.now() < deadline)
-    co_await round->finished.wait_for(deadline - context_.loop.now());
+  if (round->finished_count < round->relays.size()) co_await round->finished.wait_for(kLeaseRenewalPeriod);
 }
 
 Task<> HeartbeatRelay::send_relay(Round& round, Relay& relay) {
-  if (context_.layout.find_set(relay.set_id) != nullptr) {
+  if (context_.layout.find_set(relay.set_id) != nullptr && !context_.router.is_unreachable(relay.set_id)) {
     relay.request.mutable_lease_request()->set_proxy_set_id(context_.state.get_set_id());
     relay.request.mutable_renew_leases()->set_relayed_incarnation_id(context_.state.get_incarnation().id());
     SetReply reply = co_await context_.router.call_set(relay.set_id, relay.request);
     if (reply.get_status()) relay.response = std::move(reply.response);
   }
-  relay.response.mutable_outcome();  // Marks the relay as finished.
+  relay.is_finished = true;
   if (++round.finished_count == round.relays.size()) round.finished.notify_all();
 }
 

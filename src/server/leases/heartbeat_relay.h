@@ -15,7 +15,8 @@ class HeartbeatRelay {
  public:
   explicit HeartbeatRelay(LeaderContext& context);
 
-  // A renewal that its grantor has not answered in time gets the epoch 0.
+  // A renewal that its grantor has not answered in time gets the epoch 0, and is_late unless the grantor is
+  // unreachable. A repetition must have one renewal.
   Task<> relay_heartbeat(const pb::ClientHeartbeat& heartbeat, pb::SetResponse& response);
 
  private:
@@ -24,6 +25,7 @@ class HeartbeatRelay {
     pb::SetRequest request;
     std::size_t request_size = 0;
     pb::SetResponse response;
+    bool is_finished = false;
   };
 
   struct Round {
@@ -34,12 +36,13 @@ class HeartbeatRelay {
   };
 
   [[nodiscard]] Duration get_time_to_next_period() const;
-  Task<> run_round(std::shared_ptr<Round> round);
+  Task<> run_round(std::shared_ptr<Round> round, SetId repeated_set_id);
   Task<> send_relay(Round& round, Relay& relay);
 
   LeaderContext& context_;
-  Duration phase_;                     // Spreads the proxies' requests over the period.
-  std::shared_ptr<Round> next_round_;  // Has not been sent.
+  Duration phase_;  // Spreads the proxies' requests over the period.
+  // Have not been sent. The key is the grantor of repetitions, and kNoSet for all other heartbeats.
+  std::map<SetId, std::shared_ptr<Round>> next_rounds_;
   // By holder and grantor. Empty unless SafetyRule::kRelayAfterHeartbeat is disabled.
   std::map<std::pair<std::uint64_t, SetId>, pb::WatchRenewal> earlier_answers_;
   TaskScope tasks_;

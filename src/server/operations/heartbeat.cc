@@ -10,6 +10,8 @@ namespace {
 
 Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
   SetId previous_set_id = kNoSet;
+  SHOAL_TRY(require(!request.heartbeat().is_repetition() || request.heartbeat().renewals_size() == 1,
+                    "a heartbeat with is_repetition must have one renewal"));
   for (const pb::ClientHeartbeat::Renewal& renewal : request.heartbeat().renewals()) {
     SHOAL_TRY(require(std::exchange(previous_set_id, renewal.set_id()) < renewal.set_id(),
                       "the set ids of a heartbeat must increase"));
