@@ -1,7 +1,8 @@
-// Counts the requests with which many clients react to one slow, replaced or failed leader.
+// Limits the requests with which many clients react to one slow, replaced or failed leader.
 // journal/overload-feedback.md has the results. SHOAL_OVERLOAD_CLIENTS sets the number of clients.
 #include "client/cache/file_cache.h"
 #include "client/cache/file_watches.h"
+#include "client/cache/proxy_caller.h"
 #include "rpc/message_codec.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -54,6 +55,27 @@ std::string classify_request(const simulator::Packet& packet, const pb::SetReque
   return field == nullptr ? "unknown" : std::string(field->name());
 }
 
+struct PhaseResult {
+  // `kind` is "DESTINATION.REQUEST". Without the destination, it matches all.
+  [[nodiscard]] double get_count(std::string_view kind) const {
+    double total_count = 0;
+    for (const auto& [name, count] : counts_per_client) total_count += name.ends_with(kind) ? count : 0;
+    return total_count;
+  }
+  void expect_count_below(std::string_view kind, double max_count) const {
+    expect_true(get_count(kind) < max_count, "each client caused {:.2f} of {}, with a limit of {}",
+                get_count(kind), kind, max_count);
+  }
+  void expect_no_stall() const {
+    expect_true(expiry_count == 0, "{} watches expired", expiry_count);
+    expect_true(max_read_latency < 1s, "a shared read took {} ms", max_read_latency / 1ms);
+  }
+
+  std::map<std::string, double> counts_per_client;
+  int expiry_count = 0;
+  Duration max_read_latency{};
+};
+
 // Each client watches one private file on each set. In an open loop, it reads shared directories through its
 // proxy, and then one of its files at the owner.
 class OverloadTestBed : public TestBed {
@@ -77,6 +99,7 @@ class OverloadTestBed : public TestBed {
             expect_value(simulation.run_task(connection.client.create(location, {})), "create").inode_id);
       }
       clients.emplace_back(connection, file_ids);
+      proxy_ids.push_back(find_owner(ProxyCaller::get_candidate_slot(connection.client.get_id(), 0)));
     }
     for (const auto& [connection, file_ids] : clients)
       connection.machine.get_process().spawn(run_client(connection.client, file_ids));
@@ -89,15 +112,16 @@ class OverloadTestBed : public TestBed {
     start_phase();
     simulation.run_for(kPhaseDuration);
     steady_packet_period = Duration(kPhaseDuration) / packet_count_;
-    print_phase("steady");
+    finish_phase("steady");
   }
   ~OverloadTestBed() {
     get_simulation().get_network().set_filter(nullptr);
     get_simulation().end_all_processes();
   }
 
-  // Prints the requests of each client since the last call. The sender of a "proxy:" request is a server.
-  void print_phase(std::string_view name) {
+  // Prints and returns the requests of each client since the last call. The sender of a "proxy:" request is a
+  // server.
+  PhaseResult finish_phase(std::string_view name) {
     int expiry_count = 0;
     for (const std::shared_ptr<WatchedFile>& file : files_) expiry_count += file->expiry_count;
     Duration last_queue_delay{};
@@ -107,19 +131,28 @@ class OverloadTestBed : public TestBed {
         fmt::format("{} packets={:.2f} expiries={:.2f} max_latency_ms={} max_queue_ms={} last_queue_ms={}",
                     name, 1.0 * packet_count_ / client_count_, 1.0 * expiry_count / client_count_,
                     max_latency_ / 1ms, max_queue_delay_ / 1ms, last_queue_delay / 1ms);
+    PhaseResult result{.expiry_count = expiry_count, .max_read_latency = max_read_latency_};
     for (const auto& [kind, count] : request_counts_)
-      line += fmt::format(" {}={:.2f}", kind, 1.0 * count / client_count_);
+      line += fmt::format(" {}={:.2f}", kind, result.counts_per_client[kind] = 1.0 * count / client_count_);
     fmt::print("{}\n", line);
     std::fflush(stdout);
     expect_true(failure_count_ == 0, "{} operations failed", failure_count_);
     start_phase();
+    return result;
+  }
+  PhaseResult run_phase(std::string_view name) {
+    get_simulation().run_for(kPhaseDuration);
+    return finish_phase(name);
   }
 
   Node* target = nullptr;
+  std::vector<SetId> proxy_ids;  // Of each client.
   Duration steady_packet_period{};
   // These apply to requests, replies and pushes, and not to replication.
   Duration packet_delay{};         // At the target.
+  Duration set_packet_delay{};     // At each member of its set.
   Duration packet_service_time{};  // At each member of its set, in one queue for both directions.
+  std::function<bool(const simulator::Packet&, const pb::SetRequest&)> should_drop_request;
 
  private:
   InodeId create_owned_directory(SetId owner_id) {
@@ -132,7 +165,7 @@ class OverloadTestBed : public TestBed {
   void start_phase() {
     request_counts_.clear();
     packet_count_ = 0;
-    max_latency_ = max_queue_delay_ = {};
+    max_latency_ = max_read_latency_ = max_queue_delay_ = {};
     for (const std::shared_ptr<WatchedFile>& file : files_) file->expiry_count = 0;
   }
 
@@ -149,6 +182,7 @@ class OverloadTestBed : public TestBed {
                                                                               : "other";
       ++request_counts_[fmt::format("{}.{}{}", destination,
                                     is_from_client ? "" : "proxy:", classify_request(packet, request))];
+      if (should_drop_request && should_drop_request(packet, request)) return std::nullopt;
     }
     Duration delay{};
     const Duration now = get_simulation().now();
@@ -156,7 +190,7 @@ class OverloadTestBed : public TestBed {
       if (address != packet.get_source() && address != packet.get_destination()) continue;
       end_time = std::max(end_time, now) + packet_service_time;
       max_queue_delay_ = std::max(max_queue_delay_, end_time - now);
-      delay = std::max(delay, end_time - now);
+      delay = std::max(delay, end_time - now + set_packet_delay);
     }
     if (packet.get_source() != target->get_address() && packet.get_destination() != target->get_address())
       return delay;
@@ -186,9 +220,11 @@ class OverloadTestBed : public TestBed {
     EventLoop& loop = client.get_router().get_loop();
     const MonotonicTime start_time = loop.now();
     for (int index = 0; index < kSharedReadsPerOperation; ++index) {
+      const MonotonicTime read_time = loop.now();
       const auto permissions =
           co_await client.get_permissions(shared_ids_[loop.generate_random() % shared_ids_.size()]);
       if (!permissions) ++failure_count_;
+      max_read_latency_ = std::max(max_read_latency_, loop.now() - read_time);
     }
     const Result<Bytes> content = co_await file.read(0, 1);
     if (!content) ++failure_count_;
@@ -202,39 +238,73 @@ class OverloadTestBed : public TestBed {
   int packet_count_ = 0;
   int failure_count_ = 0;
   Duration max_latency_{};
+  Duration max_read_latency_{};
   Duration max_queue_delay_{};
   std::map<Address, Duration> queue_end_times_;
 };
 
-void run_reactions_to_leader(Simulation& simulation) {
+void run_renewals_at_slow_leader(Simulation& simulation) {
   OverloadTestBed test_bed(simulation);
-  const auto find_target = [&] {
-    test_bed.target = test_bed.get_cluster().find_leader(kTargetSetId);
-    expect_true(test_bed.target != nullptr, "set {} has no leader", kTargetSetId);
-  };
-  // Longer than the exclusion of a proxy.
-  const auto recover = [&] {
-    simulation.run_for(35s);
-    test_bed.print_phase("recovery");
-    find_target();
-  };
-  for (const Duration delay : {75ms, 200ms}) {
-    test_bed.packet_delay = delay;
-    simulation.run_for(kPhaseDuration);
-    test_bed.packet_delay = 0s;
-    test_bed.print_phase(fmt::format("delay{}", 2 * delay / 1ms));
-    recover();
-  }
+  test_bed.packet_delay = 75ms;
+  const PhaseResult result = test_bed.run_phase("delay150");
+  result.expect_no_stall();
+  result.expect_count_below("target.renew_leases", 3);
+  result.expect_count_below("target.announcement", 0.5);
 
+  test_bed.packet_delay = 200ms;
+  expect_true(test_bed.run_phase("delay400").expiry_count == 0, "a watch expired");
+}
+
+void run_lost_renewal_repetitions(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
+  test_bed.packet_delay = 75ms;
+  test_bed.should_drop_request = [](const simulator::Packet& /*packet*/, const pb::SetRequest& request) {
+    return request.heartbeat().is_repetition();
+  };
+  const PhaseResult result = test_bed.run_phase("lost_repetitions");
+  result.expect_no_stall();
+  result.expect_count_below("target.announcement", 0.5);
+  expect_true(result.get_count("target.renew_leases") > 3, "the clients did not renew directly");
+}
+
+// The round trip is too long for the proxies to keep their leases.
+void run_reads_at_slow_set(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
+  test_bed.set_packet_delay = 900ms;
+  test_bed.run_phase("delay1800");
+  test_bed.run_phase("delay1800_later").expect_count_below(".owner_read", 3);
+}
+
+// One proxy answers its clients, but gets no answer from the target's set, which the clients reach.
+void run_proxy_without_owner(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
+  SetId proxy_id = kTargetSetId;
+  for (std::size_t index = 0; proxy_id == kTargetSetId; ++index) proxy_id = test_bed.proxy_ids.at(index);
+  // Probes pass at even seeds, so that the proxy considers the set reachable.
+  const bool drops_probes = simulation.get_seed() % 2 != 0;
+  test_bed.should_drop_request = [&](const simulator::Packet& packet, const pb::SetRequest& request) {
+    if (request.set_id() != kTargetSetId) return false;
+    return request.lease_request().proxy_set_id() == proxy_id ||
+           (drops_probes && request.has_ping() && !packet.get_source().starts_with("mount"));
+  };
+  const PhaseResult result = test_bed.run_phase("cut_off_proxy");
+  result.expect_no_stall();
+  expect_true(result.get_count("target.owner_read") > 0, "no read fell back to the owner");
+}
+
+void run_reactions_to_new_leader(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation);
   Cluster::stop_node(*test_bed.target, [] {});
-  simulation.run_for(kPhaseDuration);
-  test_bed.print_phase("handover");
+  test_bed.run_phase("handover").expect_count_below(".release_read_lease", 1);
   test_bed.get_cluster().start_all_nodes();
-  recover();
+  // Longer than the exclusion of a proxy.
+  simulation.run_for(35s);
+  test_bed.finish_phase("recovery");
+  test_bed.target = test_bed.get_cluster().find_leader(kTargetSetId);
+  expect_true(test_bed.target != nullptr, "set {} has no leader", kTargetSetId);
 
   simulation.get_network().isolate(test_bed.target->get_address());
-  simulation.run_for(kPhaseDuration);
-  test_bed.print_phase("failover");
+  test_bed.run_phase("failover").expect_count_below(".release_read_lease", 1);
 }
 
 // For 2 s, each member of one set handles half of the leader's steady packet rate, and then
@@ -246,14 +316,18 @@ void run_reactions_to_capped_set(Simulation& simulation) {
   test_bed.packet_service_time =
       test_bed.steady_packet_period / read_parameter("SHOAL_OVERLOAD_CAPACITY", 100);
   simulation.run_for(kPhaseDuration - 2s);
-  test_bed.print_phase("capped");
+  test_bed.finish_phase("capped");
   simulation.run_for(2 * kPhaseDuration);
-  test_bed.print_phase("capped_middle");
+  test_bed.finish_phase("capped_middle");
   simulation.run_for(kPhaseDuration);
-  test_bed.print_phase("capped_later");
+  test_bed.finish_phase("capped_later");
 }
 
-const DirectedScenarios kScenarios{{"reactions-to-leader", run_reactions_to_leader},
+const DirectedScenarios kScenarios{{"renewals-at-slow-leader", run_renewals_at_slow_leader},
+                                   {"lost-renewal-repetitions", run_lost_renewal_repetitions},
+                                   {"reads-at-slow-set", run_reads_at_slow_set},
+                                   {"proxy-without-owner", run_proxy_without_owner},
+                                   {"reactions-to-new-leader", run_reactions_to_new_leader},
                                    {"reactions-to-capped-set", run_reactions_to_capped_set}};
 
 }  // namespace
