@@ -287,6 +287,8 @@ void run_proxy_without_owner(Simulation& simulation) {
     return request.lease_request().proxy_set_id() == proxy_id ||
            (drops_probes && request.has_ping() && !packet.get_source().starts_with("mount"));
   };
+  // A stalled read counts only once it has returned.
+  simulation.run_for(kPhaseDuration);
   const PhaseResult result = test_bed.run_phase("cut_off_proxy");
   result.expect_no_stall();
   expect_true(result.get_count("target.owner_read") > 0, "no read fell back to the owner");
