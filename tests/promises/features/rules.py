@@ -1,0 +1,249 @@
+#!/usr/bin/env -S python3 -B
+"""Checks the records of a run, and prints a verdict for each promise: rules.py DIRECTORY."""
+import bisect
+import collections
+import glob
+import json
+import math
+import sys
+
+MIB = 1 << 20
+BLOCK_COUNT, BLOCKS_PER_CHUNK = 640, 64
+MAX_UNSPLIT_WRITE_SIZE = 255 * 4096
+QUOTAS = {"bytes": 24 * MIB, "files": 150}
+SHORT_TIMEOUT_CLIENTS, SHORT_TIMEOUT_SECONDS = ("m3", "l1"), 5
+CLOCK_TOLERANCE_SECONDS, SPACE_TIMEOUT_SECONDS = 1, 39
+MAX_STALL_SECONDS = 15  # Beyond the duration of the faults that a call overlaps.
+
+
+def load_lines(directory, prefix):
+    return [json.loads(text) for path in glob.glob(f"{directory}/{prefix}*.jsonl") for text in open(path)]
+
+
+def group_lines(lines, key):
+    groups = collections.defaultdict(list)
+    for line in sorted(lines, key=lambda line: line["start"]):
+        groups[line.get(key)].append(line)
+    return groups
+
+
+class Checker:
+    def __init__(self, directory):
+        self.directory, self.faults = directory, load_lines(directory, "faults")
+        self.check_counts, self.figures = collections.Counter(), collections.Counter()
+        self.violations = collections.defaultdict(list)
+
+    def check_rule(self, promise, holds, *evidence):
+        self.check_counts[promise] += 1
+        if not holds:
+            self.violations[promise].append(evidence)
+
+    def list_faults(self, start, end):
+        return [fault for fault in self.faults if fault["start"] <= end and start <= fault["end"]]
+
+    def is_client_excused(self, client, start, end):
+        return any({client, "all"} & set(fault["silent_clients"]) for fault in self.list_faults(start, end))
+
+    def check_error(self, line, start=None):
+        """An error needs a fault of its client, or a recovery, since `start`."""
+        start = start or line["start"]
+        names = {fault["operation"] for fault in self.list_faults(start, line["end"])}
+        self.check_rule("no unexplained error", not line["error"]
+                        or self.is_client_excused(line["client"], start, line["end"])
+                        or line["client"] in SHORT_TIMEOUT_CLIENTS and line["end"] - start > SHORT_TIMEOUT_SECONDS
+                        or line["error"] in ("EDQUOT", "EIO") and "lower_quota" in names, line)
+
+    def check_stream(self, calls, reads):
+        writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
+        attempts = [call for call in calls if call["operation"] == "write"]
+        failures = [call for call in calls if call["error"] and call["operation"] in ("write", "fsync", "close")]
+        syncs = [call for call in calls if call["operation"] in ("fsync", "close") and not call["error"]]
+        renames = [call for call in calls if call["operation"] == "rename" and not call["error"]]
+        closes, final_sizes = [call for call in calls if call["operation"] == "close"], set()
+        unlinks = [call for call in calls if call["operation"] == "unlink"]
+        faults = self.list_faults(calls[0]["start"], calls[-1]["end"])
+        is_revived = any(fault["operation"] == "loss" for fault in faults)
+
+        def get_written_size(time):
+            return max((call["offset"] + call["result"] for call in writes if call["end"] < time), default=0)
+
+        for call in calls:
+            if not is_revived:
+                self.check_error(call, calls[0]["start"])
+        # A mount fails the rename until an fsync has reported the loss.
+        if calls[0]["client"][0] == "m" and not any(call["operation"] == "fsync" for call in failures):
+            syncs += renames
+        saved_size = max((get_written_size(call["start"]) for call in syncs), default=0)
+        boundaries = {0} | {call["offset"] + call["length"] for call in attempts}
+        for views in group_lines([read for read in reads if "snapshot" in read], "snapshot").values():
+            start, end = views[0]["interval"]
+            if any(view["error"] not in (None, "ENOENT") for view in views) or any(
+                    fault["operation"] == "loss" and fault["start"] < end for fault in self.faults) or is_revived:
+                continue
+            states = {(view["suffix"], *view["result"].values()) for view in views if not view["error"]}
+            min_size = max((get_written_size(call["start"]) for call in syncs if call["end"] < start), default=0)
+            max_size = max((call["offset"] + call["length"] for call in attempts if call["start"] < end), default=0)
+            must_exist = not calls[0]["error"] and calls[0]["end"] < start and not any(
+                call["start"] < end for call in unlinks)
+            self.check_rule("a snapshot of a stream has one name and a synced prefix", must_exist <= len(states) <= 1
+                            and all(min_size <= size == length <= max_size and is_prefix
+                                    for _, size, length, is_prefix, *_ in states), views, min_size)
+        reads = [read for read in reads if "snapshot" not in read]
+        results = [read for read in reads if not read["error"]]
+        if any(read["result"]["length"] < get_written_size(read["start"]) for read in results):
+            self.figures["files_with_lost_writes"] += 1
+            self.check_rule("a loss is reported", failures or is_revived, calls[-3:])
+        for read in results:
+            result = read["result"]
+            self.figures["suspect_files"] += read.get("was_suspect", 0)
+            if read.get("was_suspect") and is_revived:
+                continue
+            self.check_rule("only a prefix is visible", result["is_prefix"] and result["size"] <= result["length"],
+                            read)
+            if is_revived:
+                continue
+            self.check_rule("no fsync, close or rename succeeds after a loss",
+                            result["size"] >= min(saved_size, get_written_size(read["start"])), read, calls[-4:])
+            # A write at an offset that is not buffered is atomic only within a chunk.
+            partial_writes = [call for call in attempts if call["start"] < read["end"] and not calls[0]["is_append"]
+                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"])]
+            self.check_rule("the prefix has whole writes", result["size"] in boundaries or any(
+                0 < result["size"] - call["offset"] < call["length"] and (
+                    call["length"] > MAX_UNSPLIT_WRITE_SIZE or call in partial_writes and result["size"] % MIB == 0)
+                for call in attempts), read)
+            if closes and read["start"] > closes[0]["end"] and closes[0]["error"] in ("EIO", "ETIMEDOUT", "EDQUOT"):
+                final_sizes.add(result["size"])
+                self.check_rule("failed writes never appear later", len(final_sizes) == 1, read, calls[-4:])
+            self.check_rule("a stream never shrinks", all(
+                other["result"]["length"] <= result["size"] for other in results if other["end"] < read["start"]), read)
+        if is_revived:
+            return
+        for read in reads:
+            if read["error"] == "EIO" and self.is_client_excused("all", calls[0]["start"], calls[-1]["end"]):
+                continue  # A recovery has marked it as suspect, and the audit reads it again after `fsck --accept`.
+            if read["error"] != "ENOENT":
+                self.check_error(read)
+            elif read["suffix"] and not calls[0]["error"] and calls[0]["end"] < read["start"]:
+                self.check_rule("a name is visible until its rename", any(
+                    call["operation"] == "rename" and call["start"] < read["end"] for call in calls), read)
+        if calls[0]["error"] is None and not unlinks and (audits := [read for read in reads if "is_audit" in read]):
+            suffixes = [read["suffix"] for read in audits if not read["error"]]
+            self.check_rule("a file has one name", suffixes == [""] if renames else len(suffixes) == 1, audits)
+
+    def check_streams(self):
+        lines = load_lines(self.directory, "write_streams") + load_lines(self.directory, "read_stream")
+        for group in group_lines(lines, "path").values():
+            if calls := [line for line in group if line["operation"] != "read"]:
+                self.figures["streams"] += 1
+                self.check_stream(calls, [line for line in group if line["operation"] == "read"])
+
+    def check_blocks(self):
+        all_writes = group_lines(load_lines(self.directory, "overwrite_blocks"), "path")
+        for path, reads in group_lines(load_lines(self.directory, "read_blocks"), "path").items():
+            states = [[0] * BLOCK_COUNT]
+            for write in all_writes[path]:
+                states.append(states[-1].copy())
+                for block in range(write["first_block"], write["first_block"] + write["block_count"]):
+                    states[-1][block] = len(states) - 1
+            starts, ends = ([write[key] for write in all_writes[path]] for key in ("start", "end"))
+            for read in reads:
+                self.check_error(read)
+                if read["error"]:
+                    continue
+                candidates = states[bisect.bisect(ends, read["start"]):bisect.bisect(starts, read["end"]) + 1]
+                first, versions = read["first_block"], read["result"]
+                split = min(len(versions), BLOCKS_PER_CHUNK - first % BLOCKS_PER_CHUNK)
+                self.check_rule("cached reads are current, and atomic in a chunk", all(
+                    any(state[first + begin:first + end] == versions[begin:end] for state in candidates)
+                    for begin, end in ((0, split), (split, len(versions))) if begin < end), read)
+
+    def check_names(self):
+        for line in load_lines(self.directory, "compare_names"):
+            if line["error"] in ("ENOTCONN", "ECONNABORTED", "ELOOP", "EIO"):
+                self.check_error(line)
+            else:
+                self.check_rule("calls under short leases match a local directory",
+                                [line["result"], line["error"]] == line["expected"], line)
+
+    def check_snapshots(self):
+        trees = group_lines(load_lines(self.directory, "change_tree"), "tree")
+        lines = load_lines(self.directory, "take_snapshots") + load_lines(self.directory, "read_undo_window")
+        losses = [fault for fault in self.faults if fault["operation"] == "loss"]
+        for change in (change for changes in trees.values() for change in changes):
+            self.check_error(change)
+        for name, calls in group_lines(lines, "snapshot").items():
+            if name[0] == "@":
+                boundary = int(name[1:]) // 10 * 10
+                start, end = boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
+            else:
+                start, end = calls[0]["start"], calls[0]["end"]
+            if any(end > loss["start"] for loss in losses):
+                continue
+            reads = [call for call in calls if call["operation"] == "read" and not call["error"]]
+            for call in calls:
+                self.check_error(call)
+            for read in reads:
+                self.check_rule("a snapshot never changes", read["result"] == reads[0]["result"], read, reads[0])
+                for tree, changes in trees.items():
+                    saved = [change["digest"] for change in changes if change["end"] < start and not change["error"]]
+                    possible = [change["digest"] for change in changes if change["start"] < end][len(saved):]
+                    subject = "the undo window" if name[0] == "@" else "a snapshot"
+                    self.check_rule(subject + " has the state of its time",
+                                    read["result"].get(tree) in (saved[-1:] or [None]) + possible, tree, read)
+
+    def check_quotas(self):
+        for project, calls in group_lines(load_lines(self.directory, "fill_quota"), "project").items():
+            writes = [call for call in calls if call["operation"] == "write"]
+            ends, limit = [write["end"] for write in writes], QUOTAS.get(project)
+            for index, write in enumerate(writes):
+                if write["error"] == "EDQUOT":
+                    # Unlinked files count until they are freed, which each failover postpones.
+                    has_timed_out = (write["end"] - write["start"] > SPACE_TIMEOUT_SECONDS
+                                     and self.list_faults(write["start"], write["end"]))
+                    self.figures["refusals_for_unlinked_files"] += write["usage"] <= limit
+                    self.check_rule("EDQUOT only above the limit", write["usage"] > limit or has_timed_out, write)
+                    continue
+                self.check_error(write)
+                period = 24 if self.list_faults(write["start"] - 12, write["end"]) else 3  # 12 s for two leaders.
+                earlier_index = bisect.bisect(ends, write["start"] - period)
+                self.check_rule("the overshoot is bounded", write["error"] or write["usage"] < 2 * limit and min(
+                    item["usage"] for item in writes[max(earlier_index - 1, 0):index + 1]) <= limit, write)
+                key = f"max_overshoot_{project}"
+                self.figures[key] = max(self.figures[key], write["usage"] - limit)
+            for call in calls:
+                if call["operation"] == "usage" and call["error"]:
+                    self.check_rule("no unexplained error", self.list_faults(call["start"], call["end"]), call)
+                elif call["operation"] == "usage":
+                    row = call["result"]["projects"][0]
+                    usage = {unit: row["used_" + unit] - row["unlinked_" + unit] for unit in QUOTAS}
+                    self.check_rule("the usage is exact", usage == call["expected"], call)
+
+    def check_stalls(self):
+        for line in load_lines(self.directory, "[cw]") + load_lines(self.directory, "read_blocks"):
+            overlap = sum(min(fault["end"], line["end"]) - max(fault["start"], line["start"])
+                          for fault in self.list_faults(line["start"], line["end"]))
+            self.check_rule("no stall outlasts its faults", line["end"] - line["start"] - overlap < MAX_STALL_SECONDS,
+                            line)
+            self.figures["longest_call_seconds"] = max(self.figures["longest_call_seconds"],
+                                                       math.ceil(line["end"] - line["start"]))
+
+
+def check_records(directory):
+    """Returns the names of the broken promises."""
+    checker = Checker(directory)
+    for check in (checker.check_streams, checker.check_blocks, checker.check_names, checker.check_snapshots,
+                  checker.check_quotas, checker.check_stalls):
+        check()
+    reports = [fault for fault in checker.faults if fault["operation"] == "fsck"]
+    checker.check_rule("fsck is clean", reports and not reports[0]["error"], reports)
+    for promise, check_count in sorted(checker.check_counts.items()):
+        violations = checker.violations.get(promise, [])
+        print(f"{'FAIL' if violations else 'PASS'} {promise}: {check_count=} violation_count={len(violations)}")
+        for evidence in violations[:4]:
+            print("    ", json.dumps(evidence)[:1500])
+    print(dict(checker.figures))
+    return list(checker.violations)
+
+
+if __name__ == "__main__":
+    sys.exit(bool(check_records(sys.argv[1])))
