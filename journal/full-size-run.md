@@ -66,7 +66,7 @@ Every mount uses every set, so all 12,000 then react to that machine, and each r
 | Reads at the owner | | Not separable | A mount asks the owner when its proxy is silent for 0.25 s |
 
 The slow leader then hands over, which moves 12,000 clients and their recalls to the next machine. These fallbacks shorten a real failover, and none has a limit across the mounts.
-Real network cards would raise the threshold, but would not remove the feedback. None of this is fixed. In the order of the expected gain:
+Real network cards would raise the threshold, but would not remove the feedback. [Four remedies](overload-feedback.md) followed this run. In the order of the expected gain:
 
 1. Let the proxy probe a silent set for its 90 mounts, and let a mount renew directly only if the proxy says that the set answers.
 2. Serve the chunks of a popular large file through the proxies.
