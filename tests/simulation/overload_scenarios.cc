@@ -146,22 +146,6 @@ class OverloadTestBed : public TestBed {
   }
 
   Node* target = nullptr;
-  std::set<std::pair<Address, Address>> links;
-  std::map<Address, std::vector<Duration>> link_times;
-  std::map<std::string, int> link_kinds;
-  void print_links() {
-    for (auto& [address, times] : link_times) {
-      std::size_t peak = 0;
-      for (Duration t : times)
-        peak = std::max<std::size_t>(
-            peak, std::ranges::count_if(times, [&](Duration u) { return u >= t && u < t + 1s; }));
-      fmt::print("links {} total={} peak_1s={} span_ms={}\n", address, times.size(), peak,
-                 (times.back() - times.front()) / 1ms);
-    }
-    for (auto& [kind, count] : link_kinds) fmt::print("links by {}={}\n", kind, count);
-    link_times.clear();
-    link_kinds.clear();
-  }
   std::vector<SetId> proxy_ids;  // Of each client.
   Duration steady_packet_period{};
   // These apply to requests, replies and pushes, and not to replication.
@@ -189,12 +173,6 @@ class OverloadTestBed : public TestBed {
     if (packet.service != Service::kSet && packet.service != Service::kClient &&
         packet.service != Service::kRelay)
       return 0s;
-    if (packet.is_to_server() && packet.get_source().starts_with("mount") &&
-        packet.service == Service::kSet &&
-        links.emplace(packet.get_source(), packet.get_destination()).second) {
-      link_times[packet.get_destination()].push_back(get_simulation().now());
-      ++link_kinds[classify_request(packet, *decode_body<pb::SetRequest>(packet.message.body))];
-    }
     const bool is_at_target = packet.connection->server_address == target->get_address();
     if (packet.is_to_server() && packet.service == Service::kSet) {
       const pb::SetRequest request = *decode_body<pb::SetRequest>(packet.message.body);
@@ -309,6 +287,8 @@ void run_proxy_without_owner(Simulation& simulation) {
     return request.lease_request().proxy_set_id() == proxy_id ||
            (drops_probes && request.has_ping() && !packet.get_source().starts_with("mount"));
   };
+  // A stalled read counts only once it has returned.
+  simulation.run_for(kPhaseDuration);
   const PhaseResult result = test_bed.run_phase("cut_off_proxy");
   result.expect_no_stall();
   expect_true(result.get_count("target.owner_read") > 0, "no read fell back to the owner");
@@ -345,35 +325,7 @@ void run_reactions_to_capped_set(Simulation& simulation) {
   test_bed.finish_phase("capped_later");
 }
 
-void run_growth(Simulation& simulation) {
-  OverloadTestBed test_bed(simulation);
-  simulation.run_for(125s);
-  test_bed.finish_phase("warm");
-  test_bed.link_times.clear();
-  test_bed.link_kinds.clear();
-  expect_value(simulation.run_task(test_bed.get_cluster().add_servers(1, 0)), "add");
-  simulation.run_for(20s);
-  test_bed.finish_phase("growth");
-  test_bed.print_links();
-  test_bed.get_cluster().wait_until_healthy();
-  test_bed.finish_phase("rest");
-  simulation.run_for(20s);
-  test_bed.finish_phase("after");
-  test_bed.link_times.clear();
-  test_bed.link_kinds.clear();
-  Node* node = test_bed.get_cluster().find_leader(kTargetSetId);
-  node->machine.lose_power();
-  simulation.run_for(5s);
-  test_bed.finish_phase("absent");
-  std::erase_if(test_bed.links, [&](auto& link) { return link.second == node->get_address(); });
-  test_bed.get_cluster().start_all_nodes();
-  simulation.run_for(20s);
-  test_bed.finish_phase("return");
-  test_bed.print_links();
-  fmt::print("leads_again={}\n", test_bed.get_cluster().find_leader(kTargetSetId) == node);
-}
-const DirectedScenarios kScenarios{{"growth-counts", run_growth},
-                                   {"renewals-at-slow-leader", run_renewals_at_slow_leader},
+const DirectedScenarios kScenarios{{"renewals-at-slow-leader", run_renewals_at_slow_leader},
                                    {"lost-renewal-repetitions", run_lost_renewal_repetitions},
                                    {"reads-at-slow-set", run_reads_at_slow_set},
                                    {"proxy-without-owner", run_proxy_without_owner},

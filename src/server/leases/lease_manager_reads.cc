@@ -225,7 +225,7 @@ void LeaseManager::recall_moved_leases() {
   if (!is_enforced(SafetyRule::kRecallMovedLeases)) return;
   for (const auto& [key, holders] : holders_) {
     if (!leased_slots_.contains(*find_record_slot(key, std::nullopt)))
-      grantor_.start_recall(to_lease_key(key), /*is_deferred=*/true);
+      grantor_.start_recall(to_lease_key(key));
   }
 }
 

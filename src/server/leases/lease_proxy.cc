@@ -171,7 +171,7 @@ Task<SetReply> LeaseProxy::call_owner(SetId set_id, pb::SetRequest request, cons
                              session->second.epoch != reply.response.lease().session_epoch();
   const LeaseHolder::Update update = holder_.apply_reply(read, reply, recall_count);
   if (is_enforced(SafetyRule::kRecallEndedProxyLeases))
-    recall_from_clients(update.ended_leases, has_new_epoch || reply.response.lease().recalls_size() > 0);
+    recall_from_clients(update.ended_leases, /*is_deferred=*/has_new_epoch);
   const pb::LeaseGrant& grant = reply.response.lease();
   for (const pb::AccessTimeChange& change : grant.access_time_changes()) grantor_.queue_access_time(change);
   min_expiry_time_ = std::min(min_expiry_time_, reply.send_time + grant.term_ms() * 1ms);
