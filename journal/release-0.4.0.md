@@ -25,7 +25,7 @@ All 20 runs passed, with 54,860 acknowledged operations and 11,472 names from 0.
 | Only the load | 2 |
 | One member of each set paused for 6 s | 1 |
 | A finished growth | 1 |
-| A growth or drain that was copying. One had no host marks, as after a reboot, and five more kills during the first 1.2 s of 0.4.0 | 3 |
+| A growth or drain that was copying. One had no host marks, as after a reboot, and five more kills, each 0.05 to 1.2 s after a start of 0.4.0 | 3 |
 | A growth or drain within milliseconds of its first finished move | 2 |
 | A growth or drain with the store paused, so that it could not record a handoff. Two also had a paused member | 3 |
 | A planned stop during a growth | 1 |
@@ -57,6 +57,6 @@ Both kinds of fixture now exist for 0.4.0. The test of the checksum migration le
 
 Both ran on two sets, with `fuseblk`, buffered writes and the read cache, and `fsck` was clean afterwards. The slowest tests were 346 (500 s), 129 (364 s) and 748 (302 s).
 
-xfstests shared the machine, so `sync` was replaced with `syncfs` of its two mounts, and its writes to `drop_caches` went to `/dev/null`. That weakens 086, 106, 391 and `fsx`'s reopening.
+xfstests shared the machine, so `sync` was replaced with `syncfs` of its two mounts, and its writes to `drop_caches` went to `/dev/null`. That weakens 086, 391 and `fsx`'s reopening.
 It could not write to the kernel's log, and so skipped 402, 808 and 810. That log had no warning afterwards.
 Not run: the `swap` group, 460, 581, 597 and 598, which change the host's settings, and 069, which takes an hour.
