@@ -14,8 +14,8 @@ from harness import MIB, Cluster, log, require_within, run_command, run_test, wa
 TEST_SOURCE_DIRECTORY = pathlib.Path(__file__).parent
 RULES_PATH = TEST_SOURCE_DIRECTORY.parents[2] / "packaging/monitoring/prometheus-alerts.yml"
 PROMETHEUS_ADDRESS, MOUNT_ADDRESS = "127.0.0.1:9090", "127.0.0.1:9200"
-# The machine's load can activate these.
-LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled"}
+# The machine's load can activate these, as can another program's `sync` during the outage.
+LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled", "ShoalMountErrors"}
 
 
 class MonitoredCluster(Cluster):
