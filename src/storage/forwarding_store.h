@@ -15,6 +15,9 @@ class ForwardingStore : public Store {
   }
   [[nodiscard]] bool needs_prefetch() final { return store_.needs_prefetch(); }
   Task<> prefetch_keys(std::vector<std::string> keys) final { return store_.prefetch_keys(std::move(keys)); }
+  Task<> preload_values(std::vector<std::string> keys) final {
+    return store_.preload_values(std::move(keys));
+  }
   Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count) final {
     return store_.prefetch_range(std::move(begin), std::move(end), max_key_count);
   }

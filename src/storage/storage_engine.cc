@@ -48,6 +48,11 @@ class Engine final : public StorageEngine {
     co_await generation->get_state().get_index().prefetch_keys(std::move(keys));
   }
 
+  Task<> preload_values(std::vector<std::string> keys) override {
+    const std::shared_ptr<Generation> generation = generations_.get_current();
+    co_await generation->get_state().get_index().preload_values(std::move(keys));
+  }
+
   Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count) override {
     const std::shared_ptr<Generation> generation = generations_.get_current();
     co_await generation->get_state().get_index().prefetch_range(std::move(begin), std::move(end),

@@ -54,6 +54,9 @@ class Store {
   virtual Task<> prefetch_range(std::string /*begin*/, std::string /*end*/, std::size_t /*max_key_count*/) {
     co_return;
   }
+  // Like prefetch_keys, but reads cached keys on another thread too, so that calls of find that follow at
+  // once cost the event loop little.
+  virtual Task<> preload_values(std::vector<std::string> /*keys*/) { co_return; }
 
   // True once the store has stopped. A write can stop it too, since it may have to read.
   [[nodiscard]] virtual bool has_failed() const = 0;

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxBatchedAclSize = 128;
 // A scan's start costs about 4 point reads, and each of its keys about an eighth of one (journal/find.md).
 constexpr std::size_t kMinScannedInodeCount = 8;
 constexpr std::size_t kMaxSkippedKeysPerInode = 4;
+// Handing a job to another thread costs about as much as a few point reads.
+constexpr std::size_t kMinPreloadedInodeCount = 16;
 
 // Calls `function` with each slot's ids, in ascending order. The files of a narrow directory share a slot.
 Status visit_slots(const pb::InodeList& inodes, std::invocable<std::span<const InodeId>> auto function) {
@@ -99,6 +101,24 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   return visit_slots(request.get_many_attributes(), std::bind_front(&BatchReader::read_slot, &reader));
 }
 
+// The point reads of a search would saturate the event loop (journal/find.md).
+Task<Status> serve_batch(SetLeader& leader, LeaderCall& call) {
+  const pb::InodeList& inodes = call.request.get_many_attributes();
+  Store& store = leader.context.state.store;
+  if (inodes.has_filter()) {
+    const bool needs_prefetch = store.needs_prefetch();
+    std::vector<std::string> keys;
+    SHOAL_CO_TRY(visit_slots(inodes, [&](std::span<const InodeId> inode_ids) {
+      if (needs_prefetch || inode_ids.size() < kMinScannedInodeCount)
+        std::ranges::transform(inode_ids, std::back_inserter(keys), make_inode_key);
+      return Status();
+    }));
+    if (needs_prefetch || keys.size() >= kMinPreloadedInodeCount)
+      co_await store.preload_values(std::move(keys));
+  }
+  co_return co_await serve_read(leader, call);
+}
+
 }  // namespace
 
 constinit const Operation kGetManyAttributesOperation{
@@ -108,7 +128,7 @@ constinit const Operation kGetManyAttributesOperation{
     .validate = validate_fields,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read,
+    .serve = serve_batch,
 };
 
 }  // namespace shoal

@@ -51,6 +51,8 @@ std::vector<std::string> list_inode_keys(SetState& state, const std::vector<std:
 }
 
 Task<> prefetch_records(SetState& state, const pb::SetRequest& request) {
+  // The batch of a search preloads its records when it is served.
+  if (request.get_many_attributes().has_filter()) co_return;
   const ReadSet reads = get_read_set(state, request);
   const std::vector<std::string> keys = reads.list_keys();
   co_await state.store.prefetch_keys(keys);

@@ -1,5 +1,7 @@
 #include "storage/index/buffered_index.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "storage/index/record_checksum.h"
 
 namespace shoal::storage {
@@ -16,6 +18,30 @@ constexpr std::uint64_t kMaxLayerBytes = 16 * kMiB;
 constexpr Duration kPrefetchDuration = 5min;
 // Bounds the time for which one request occupies a read thread.
 constexpr std::size_t kMaxKeysPerPrefetchJob = 4;
+// More threads would contend for the lock of the index's block cache.
+constexpr std::size_t kMaxPreloadJobCount = 4;
+// Bounds the memory of a batch.
+constexpr std::size_t kMaxPreloadedValueSize = kKiB;
+
+struct CachedRecords {
+  RecordMap values;
+  std::vector<std::string> missed_keys;
+};
+
+CachedRecords read_cached_records(Index& index, const std::vector<std::string>& keys) {
+  CachedRecords records;
+  records.values.reserve(keys.size());
+  for (const std::string& key : keys) {
+    Result<std::optional<std::string>> result = index.get_cached(key);
+    if (!result) {
+      records.missed_keys.push_back(key);
+    } else if (std::optional<std::string>& value = *result;
+               value && value->size() <= kMaxPreloadedValueSize) {
+      records.values.emplace(key, *std::move(value));
+    }
+  }
+  return records;
+}
 
 }  // namespace
 
@@ -26,7 +52,8 @@ BufferedIndex::BufferedIndex(EngineContext& context, std::shared_ptr<Index> inde
       files_(std::move(files)),
       log_synced_(context.loop),
       layer_frozen_(context.loop),
-      layer_written_(context.loop) {
+      layer_written_(context.loop),
+      preload_finished_(context.loop) {
   start_layer();
   tasks_.spawn(write_frozen_layers());
 }
@@ -46,6 +73,11 @@ Result<std::optional<std::string_view>> BufferedIndex::find_record(HashedKey has
   if (const ReadCache::Read* const read = read_cache_.find_read(hashed_key)) return read->get_value();
   if (const BufferedWrite* const write = find_newest_write({layers_.begin(), layers_.end() - 1}, hashed_key))
     return write->value;
+  if (!preloaded_records_.empty()) {
+    const auto record =
+        preloaded_records_.find(absl::string_view(hashed_key.bytes.data(), hashed_key.bytes.size()));
+    if (record != preloaded_records_.end()) return std::optional<std::string_view>(record->second);
+  }
   Result<std::optional<std::string>> value = index_->get(hashed_key.bytes);
   if (!value) return report_read_error(value.error());
   last_index_value_ = *std::move(value);
@@ -121,6 +153,23 @@ Task<> BufferedIndex::prefetch_range(std::string begin, std::string end, std::si
                        [&](std::string_view, std::string_view) { return ++key_count < max_key_count; });
   });
   static_cast<void>(co_await job);
+}
+
+Task<> BufferedIndex::preload_values(std::vector<std::string> keys) {
+  while (preload_job_count_ == kMaxPreloadJobCount) co_await preload_finished_.wait();
+  ++preload_job_count_;
+  absl::Cleanup finish_job = [this] {
+    --preload_job_count_;
+    preload_finished_.notify_all();
+  };
+  const std::uint64_t start_layer_count = written_layer_count_;
+  Future<CachedRecords> job = context_.run_on_disk(
+      DiskQueue::kRead,
+      [index = index_, job_keys = std::move(keys)] { return read_cached_records(*index, job_keys); });
+  CachedRecords records = co_await job;
+  std::move(finish_job).Invoke();
+  co_await prefetch_keys(std::move(records.missed_keys));
+  if (written_layer_count_ == start_layer_count) preloaded_records_ = std::move(records.values);
 }
 
 // After a failure, the active layer may hold a part of an entry's writes.
@@ -216,6 +265,7 @@ Task<> BufferedIndex::write_frozen_layers() {
       layers_.erase(layers_.begin());
       frozen_indexes_.pop_front();
       ++written_layer_count_;
+      preloaded_records_.clear();
       layer_written_.notify_all();
     } else if (status.code() == ErrorCode::kNoSpace) {
       co_await sleep_for(context_.loop, kNoSpaceRetryDelay);

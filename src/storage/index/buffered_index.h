@@ -7,6 +7,8 @@
 // An index error is fatal; the read that meets it and every later one fail with kUnavailable.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "storage/engine_context.h"
@@ -16,6 +18,8 @@
 #include "storage/log/segment_files.h"
 
 namespace shoal::storage {
+
+using RecordMap = absl::flat_hash_map<std::string, std::string>;
 
 class BufferedIndex {
  public:
@@ -31,6 +35,7 @@ class BufferedIndex {
   [[nodiscard]] bool needs_prefetch();
   Task<> prefetch_keys(std::vector<std::string> keys);
   Task<> prefetch_range(std::string begin, std::string end, std::size_t max_key_count);
+  Task<> preload_values(std::vector<std::string> keys);
 
   [[nodiscard]] bool should_freeze() const;
   // True while the frozen layers exceed their share of memory.
@@ -67,6 +72,8 @@ class BufferedIndex {
   std::shared_ptr<Index> index_;
   std::shared_ptr<SegmentFiles> files_;
   ReadCache read_cache_;  // Of the index, for keys that are in no layer.
+  // Of the latest preload_values. layers_ has every write that has reached the index since they were read.
+  RecordMap preloaded_records_;
   std::optional<std::string> last_index_value_;
   std::string new_record_;  // Reused by put, to avoid an allocation.
   std::uint64_t last_miss_count_ = 0;
@@ -81,6 +88,8 @@ class BufferedIndex {
   Notifier log_synced_;
   Notifier layer_frozen_;
   Notifier layer_written_;
+  std::size_t preload_job_count_ = 0;
+  Notifier preload_finished_;
   TaskScope tasks_;
 };
 
