@@ -2,12 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/locale/utf.hpp>
 
 namespace shoal {
 
 std::string escape_name(std::string_view bytes) {
   namespace utf = boost::locale::utf;
+  if (std::ranges::all_of(bytes, [](char byte) { return byte >= ' ' && byte <= '~' && byte != '\\'; }))
+    return std::string(bytes);
   std::string text;
   for (const char* position = bytes.begin(); position != bytes.end();) {
     const char* next = position;

@@ -28,8 +28,9 @@ Task<Status> decide_inodes(Router& router, const pb::SetRequest& request, InodeS
     rejected_ids.reserve(rejected_ids.size() + inode_ids.size());
     rejected_ids.insert(inode_ids.begin(), inode_ids.end());
     selection.matches.reserve(selection.matches.size() + reply.response.many_attributes_size());
-    for (pb::Attributes& attributes : *reply.response.mutable_many_attributes()) {
-      const InodeId inode_id = attributes.inode_id();
+    for (auto& matches = *reply.response.mutable_many_attributes(); !matches.empty();) {
+      std::unique_ptr<pb::Attributes> attributes(matches.ReleaseLast());
+      const InodeId inode_id = attributes->inode_id();
       selection.matches.emplace(inode_id, std::move(attributes));
     }
   }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <memory>
 #include <vector>
 
 #include "routing/router.h"
@@ -11,7 +12,7 @@ namespace shoal {
 
 // An inode is rejected only if a leader has said so. It is then in neither member.
 struct InodeSelection {
-  absl::flat_hash_map<InodeId, pb::Attributes> matches;
+  absl::flat_hash_map<InodeId, std::unique_ptr<pb::Attributes>> matches;
   std::vector<InodeId> undecided_ids;
 };
 

@@ -163,8 +163,9 @@ class DiffVisitor final : public DirectoryVisitor {
     for (std::size_t index = 0; index < entries.size(); ++index) {
       const auto target = targets.matches.find(entries[index].inode_id);
       if (target == targets.matches.end()) continue;
-      add_target_entry(entries[index], base_ids[index] == 0 ? nullptr : &bases.matches.at(base_ids[index]),
-                       target->second);
+      add_target_entry(entries[index],
+                       base_ids[index] == 0 ? nullptr : bases.matches.at(base_ids[index]).get(),
+                       *target->second);
     }
     co_await diff_.flush_reports();
     co_return {};
@@ -193,7 +194,7 @@ class DiffVisitor final : public DirectoryVisitor {
     SHOAL_CO_ASSIGN(const InodeSelection bases,
                     co_await diff_.base.select_inodes(list_inode_ids(subdirectories), filter));
     for (const DirectoryEntry& entry : subdirectories)
-      add_subdirectory(entry, {.base = to_attributes(bases.matches.at(entry.inode_id))});
+      add_subdirectory(entry, {.base = to_attributes(*bases.matches.at(entry.inode_id))});
     co_await diff_.flush_reports();
     co_return {};
   }

@@ -108,7 +108,7 @@ class SearchVisitor : public DirectoryVisitor {
     std::vector<Task<bool>> tests;
     for (const DirectoryEntry& entry : entries) {
       if (const auto match = selection.matches.find(entry.inode_id); match != selection.matches.end()) {
-        add_match(entry.name, to_attributes(match->second));
+        add_match(entry.name, to_attributes(*match->second));
       } else if (std::ranges::binary_search(selection.undecided_ids, entry.inode_id)) {
         tests.push_back(record_file_test(entry));
       }

@@ -99,7 +99,12 @@ Task<> walk_tree(EventLoop& loop, DirectoryVisitor& parent, DirectoryEntry root,
 }
 
 std::string join_path(std::string_view directory_path, std::string_view name) {
-  return fmt::format("{}{}{}", directory_path, directory_path.ends_with('/') ? "" : "/", name);
+  std::string path;
+  path.reserve(directory_path.size() + 1 + name.size());
+  path += directory_path;
+  if (!path.ends_with('/')) path += '/';
+  path += name;
+  return path;
 }
 
 }  // namespace shoal::tree
