@@ -41,8 +41,30 @@ outnumber them 4 to 1. `shoal du` gains too. One measurement of three searches f
 | 100 files a directory | 6.8 µs | 3.0 µs | 193,000, then 242,000 |
 | One directory | 5.8 µs | 5.8 µs | 191,000, then 183,000 |
 
+## Point reads on other threads
+
+The files of a wide directory are scattered over all slots, so no scan helps them. With 500,000 files in 500 directories that 1,024 clients had filled, RocksDB's point reads took 63% of
+the leaders' CPU time, all on their one event loop. A batch now has up to 4 read threads fetch those records first (`preload_values`). The request then runs as before, with all its checks
+and the records' checksums. A preloaded record is used only below the write layers, and is dropped when a layer leaves them.
+
+Three alternating runs at a load average of 120 to 180. CPU times are in µs a file:
+
+| | No match, before | After | All match, before | After |
+|---|--:|--:|--:|--:|
+| Servers' event loops | 9.1 to 10.1 | 3.6 to 4.3 | 9.3 to 10.6 | 4.0 to 4.2 |
+| Servers, all threads | 9.2 to 10.2 | 10.8 to 11.3 | 9.2 to 10.9 | 10.7 to 11.0 |
+| Command | 1.0 to 1.1 | 1.0 to 1.1 | 2.1 to 2.4 | 1.8 |
+| Thousands of files a second | 215 to 258 | 272 to 336 | 156 to 251 | 270 to 314 |
+
+Each run followed a restart. On new clusters the event loops needed 2.5 to 2.9 µs. The command gains only from its own changes: it no longer decodes plain ASCII paths, formats them or moves attributes.
+
+| Earlier attempt | Event loops, µs | Why it failed |
+|---|--:|---|
+| No preload while the leader prefetches | 5.5 to 7.7 | One page cache miss starts 5 minutes of prefetching, which reads each cached record on the event loop, and often twice |
+| Preloading into the read cache | 4.2 to 4.5, where the final version had 2.6 to 3.2 | Keys collide in its direct-mapped table, and each repeated read contends with the threads for the block cache's lock |
+
 ## Roofline
 
-**1 million files a second was not measured.** Extrapolated from these CPU times, 4 leaders allow 1.3 million in directories of 100 files, and 700,000 in a wide one.
-The command's one event loop allows 650,000 and 1.3 million. A directory takes three requests: its permissions, its listing and its batch. One request for all three would lift the client's limit,
-and batches that followers answer would triple the servers'. Neither was built. A snapshot's batch still uses point reads.
+**1 million files a second was not measured on this loaded machine.** Extrapolated from the CPU times, with wide directories, the event loops of 4 leaders allow 1.0 to 1.6 million, where they allowed 420,000,
+and their 16 threads over 2 million. The command's one event loop allows 950,000 without matches and 600,000 if all match, so it is now the limit. Its profile is flat: allocation takes 20%,
+and the slot sets of requests about 15%. A walk on several event loops would lift that, and was not built. A snapshot's batch still makes its point reads on the event loop.
