@@ -154,3 +154,8 @@ and the leader waits only 1 s for the acknowledgement. The same renames in a loo
 | Its own pid namespace, two minutes later | 186 | 0.05 s, 0.15 s | 0 |
 
 This stays open. The timeout also breaks deadlocks, so a fix needs the mount to report that it is still scanning, through its proxy and the leader to the renaming client.
+
+## A creation that paused under the lock
+
+`open` with `O_CREAT` and `link` check the directory's permissions under its lock without a directly preceding LOOKUP, so they paused there for a blocked move.
+[The promise check](promise-check-0.4.0.md#renames-that-stalled-for-77-s) has the evidence and the fix.
