@@ -105,3 +105,15 @@ The feedback above must be removed first, since a run at that rate has no slack 
 - Four paused mounts were still preparing when they were paused. Their generators ran until the power loss, so their machines' results of that run were not merged. Those machines' other files were verified.
 - A stopped child makes `nsenter` stop itself, which raced with the resumption on three machines of the smaller run.
 - 3,026 mounts showed none of the overload, although each server machine had ten servers. The number of clients that react to one server matters, not the requests for each core.
+
+## The second run: the questions
+
+The first run preceded the [four remedies](overload-feedback.md) and other changes of this release. The simulator has 160 clients and no cost for a handshake,
+and 3,026 mounts showed neither the overload nor the long stalls. Only the full counts can answer these:
+
+1. Is every answer right, and every acknowledged file verified, through growth, a killed leader, a machine's power loss, a partition and 1% paused mounts?
+2. Does a burst of overload now end by itself?
+3. What causes the stalls of up to 8 s in growth and after a machine's return? The best candidate is a burst of TLS handshakes, so each server's connections, CPU time and accept queue are sampled every second.
+4. What is the peak, and how long does a restart of everything take?
+
+The cluster keeps the counts, and has 39% of the first run's cores. The first run's limit was each server machine's tunnel, so the server machines stay as many and become smaller.
