@@ -93,10 +93,12 @@ Task<Status> FileSystem::open_file(Request& request, NodeId node_id, int flags) 
   const PermissionBits checked = nodes_.find_state(node_id)->sent_permissions;
   Attributes permissions{
       .inode_id = nodes_.get_inode_id(node_id), .mode = checked.mode, .uid = checked.uid, .gid = checked.gid};
-  if (options_.squashes_root || !is_mapped_gid(checked.gid)) {
+  if (request.is_repeated() || options_.squashes_root || !is_mapped_gid(checked.gid)) {
     SHOAL_CO_ASSIGN(permissions, map_missing_inode(co_await get_permissions(node_id)));
   }
-  SHOAL_CO_TRY(check_access(request.get_caller(), permissions, get_access_mask(flags)));
+  // The first attempt has passed the check, or has come from the file's creator, who needs none.
+  if (!request.is_repeated())
+    SHOAL_CO_TRY(check_access(request.get_caller(), permissions, get_access_mask(flags)));
   co_return co_await reply_open(request, node_id, permissions, flags);
 }
 

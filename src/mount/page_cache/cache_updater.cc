@@ -120,7 +120,8 @@ Task<> CacheUpdater::run_passes() {
 
 Task<bool> CacheUpdater::run_pass() {
   find_outdated_size();
-  if (file_.kernel_file.has_size_expired()) co_await restore_expired_size();
+  is_restoring_size_ = file_.kernel_file.has_size_expired();
+  if (is_restoring_size_) co_await restore_expired_size();
   if (std::exchange(may_have_shrunk_, false)) co_await fetch_size();
   if (!file_.kernel_size->is_exact()) sizes_.confirm_idle_callers();
   if (file_.kernel_size->may_be_greater()) co_await shrink_kernel_size();
@@ -146,6 +147,7 @@ Task<bool> CacheUpdater::run_pass() {
   growth.reset();
   // The reply to a truncation raises the size without a notification.
   if (!file_.is_truncating_file()) co_await sizes_.raise_size();
+  is_restoring_size_ = false;
   if (file_.handles.writable == 0) file_.kernel_size->confirm_no_writers();
   if (file_.kernel_size->needs_barrier() && !file_.is_truncating_file()) sizes_.start_barrier();
   co_return !defers_growth;
@@ -289,7 +291,8 @@ Task<Semaphore::Permit> CacheUpdater::acquire_background_permit() {
 
 Task<> CacheUpdater::restore_size_for_appends() {
   const auto needs_restoration = [this] {
-    return !file_.kernel_file.is_size_current_at(file_.loop.now() + kSizeRenewalMargin) ||
+    return is_restoring_size_ ||
+           !file_.kernel_file.is_size_current_at(file_.loop.now() + kSizeRenewalMargin) ||
            (file_.kernel_size->get_max() == KernelSize::kNoLimit && !sizes_.has_shrink_failed() &&
             !file_.is_truncating_file());
   };

@@ -48,10 +48,13 @@ class CacheUpdater {
 
   // True for an offset that the kernel has derived from kUnknownFileSize.
   [[nodiscard]] bool is_unknown_offset(std::uint64_t offset) const;
-  // Call it before a reply whose caller holds the inode's lock, because an append may be the next to get it.
+  // Call it before a reply that an append can directly follow: its caller holds the inode's lock, or opens
+  // the file with O_APPEND.
   Task<> restore_size_for_appends();
   // Returns the size at the last expiry, if it has changed during that and an append may still use it.
   std::optional<std::uint64_t> find_outdated_size();
+  // False if no append whose WRITE arrives now has taken its offset from an expired size.
+  bool may_have_outdated_size() { return find_outdated_size() || file_.kernel_file.has_size_expired(); }
   void clear_outdated_size() { outdated_size_.reset(); }
 
  private:
@@ -77,6 +80,7 @@ class CacheUpdater {
   std::uint64_t written_end_ = 0;  // Of this mount's writes since fetch_size sent its request.
   std::uint64_t truncation_count_ = 0;
   std::optional<std::uint64_t> outdated_size_;
+  bool is_restoring_size_ = false;  // The running pass has begun with an expired size.
   bool was_size_unknown_ = false;
 
   // The work of the next pass.

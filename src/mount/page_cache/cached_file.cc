@@ -69,6 +69,8 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
   co_await updater_.wait_until_applied();
   // A write at a size from before the open would otherwise be ambiguous, and could fail.
   if (!is_read_only) co_await sizes_.wait_for_barrier();
+  // The size can have expired meanwhile. The watchdog cannot block appends before a descriptor exists.
+  if (!is_read_only && (flags & O_APPEND) != 0) co_await updater_.restore_size_for_appends();
   co_return {};
 }
 

@@ -42,7 +42,7 @@ WriteArrival WritePath::record_write_request(std::uint64_t offset, std::uint64_t
                     updater_.is_unknown_offset(offset),
       .extends_kernel_size =
           size.record_write_request(offset, offset + length) && !file_.kernel_file.has_size_expired(),
-      .precedes_expiry = file_.kernel_file.is_marker_queued(),
+      .precedes_expiry = file_.kernel_file.is_marker_queued() || !updater_.may_have_outdated_size(),
       .follows_failed_shrink = offset > file_.get_size() && sizes_.has_shrink_failed()};
   continuation_offset_ = arrival.may_append ? std::optional(arrival.end) : std::nullopt;
   return arrival;
@@ -103,9 +103,9 @@ Task<Status> WritePath::check_append_position(const KernelWrite& write) {
   }
   const KernelFile& kernel_file = file_.kernel_file;
   const bool is_unknown = updater_.is_unknown_offset(write.offset);
-  // An append that precedes the marker overlaps every change that this mount has missed.
+  // An append that precedes the expiry overlaps every change that this mount has missed.
   if (!is_unknown && write.arrival.precedes_expiry) co_return {};
-  if (!is_unknown && !updater_.find_outdated_size() && !kernel_file.has_size_expired()) co_return {};
+  if (!is_unknown && !updater_.may_have_outdated_size()) co_return {};
   SHOAL_CO_TRY(co_await file_.renew_watch());
   // So does one that precedes the watchdog's lock. It can have waited for a page before it sent the WRITE.
   if (!is_unknown && kernel_file.has_blocked_appends()) co_return {};

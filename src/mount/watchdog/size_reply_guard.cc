@@ -1,5 +1,7 @@
 #include "mount/watchdog/size_reply_guard.h"
 
+#include <fcntl.h>
+
 #include <cerrno>
 
 #include "client/cache/file_cache.h"
@@ -23,6 +25,11 @@ void SizeReplyGuard::record_request(const fuse_in_header* header) {
       break;
     case FUSE_LINK:
       request.node_id = static_cast<const fuse_link_in*>(body)->oldnodeid;
+      break;
+    case FUSE_OPEN:
+      if (const std::uint32_t flags = static_cast<const fuse_open_in*>(body)->flags;
+          (flags & O_APPEND) == 0 || (flags & O_ACCMODE) == O_RDONLY)
+        return;
       break;
     case FUSE_SETATTR:
       break;

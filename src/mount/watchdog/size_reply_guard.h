@@ -1,8 +1,8 @@
 // Withholds the replies that would be wrong after the watchdog has expired a file's size.
 //
 // The kernel applies the size from SETATTR and LINK even if it has been raised meanwhile. It discards the
-// size from a GETATTR, after which lseek would return the watchdog's. Such a request is handled again,
-// without its change.
+// size from a GETATTR, after which lseek would return the watchdog's. An OPEN with O_APPEND would let an
+// append begin at the expired size. Such a request is handled again, without its change.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
