@@ -149,30 +149,44 @@ bool reports_fenced_store(const Call& call, const Call& fault, const CallList& c
 }
 
 // True if the descriptor of `call` has made `report`, or was opened after it. An object's updates are
-// sequential, so each descriptor is opened after the syncs of the previous one.
+// sequential, so each descriptor is opened after the syncs of the previous one. Its open has a version.
 bool follows_report(const Call& call, const Call& report, const CallList& calls) {
-  return report.error_number == EIO && find_call(calls, [&](const Call& other) {
-                                         return other.kind == CallKind::kSync &&
-                                                other.object == call.object && precedes(other, call) &&
-                                                (&other == &report || precedes(report, other));
-                                       }) != nullptr;
+  const auto is_sync_or_open = [](const Call& other) {
+    return other.kind == CallKind::kSync ||
+           (other.version != 0 && (other.operation.starts_with("open") || other.operation == "create") &&
+            other.kind == CallKind::kStep);
+  };
+  return find_call(calls, [&](const Call& other) {
+           return is_sync_or_open(other) && other.object == call.object && precedes(other, call) &&
+                  (&other == &report || precedes(report, other));
+         }) != nullptr;
 }
 
-// As on a local file system, the file's other descriptors report the loss too, until an fsync has done so.
+// As on a local file system, each descriptor of the file reports the loss once, unless it was opened after
+// another has done so.
 bool reports_loss_in_same_file(const Call& call, const Call& fault, const CallList& calls) {
   if ((call.operation != "fsync" && call.operation != "close") || call.error_number != EIO ||
       !can_expire_grants(fault) || call.client != fault.client || precedes(call, fault))
     return false;
-  const Call* last_store = nullptr;  // Null once a sync has saved it or reported its loss.
+  const Call* last_store = nullptr;  // Null once a sync has saved it, or `call` may not report its loss.
+  const auto is_sync_of_store = [&](const Call& other) {
+    return other.client == call.client && other.path == call.path && precedes(*last_store, other) &&
+           (other.operation == "msync" || other.operation == "fsync");
+  };
+  // A successful sync has saved the store, unless another has reported its loss by then.
+  const auto has_report_before = [&](const Call& sync) {
+    return find_call(calls, [&](const Call& other) {
+             return other.error_number == EIO && is_sync_of_store(other) && !precedes(sync, other);
+           }) != nullptr;
+  };
   for (const Call* other : calls) {
     if (other->client != call.client || other->path != call.path || !precedes(*other, call)) continue;
     const bool has_succeeded = other->error_number == 0;
     if (other->kind == CallKind::kBufferedUpdate && has_succeeded && !precedes(fault, *other))
       last_store = other;
-    if (other->operation != "msync" && other->operation != "fsync") continue;
-    if (precedes(fault, *other)) return false;
-    if (last_store != nullptr && precedes(*last_store, *other) &&
-        (has_succeeded || follows_report(call, *other, calls)))
+    if (last_store == nullptr || !is_sync_of_store(*other)) continue;
+    if (has_succeeded ? !has_report_before(*other)
+                      : other->error_number == EIO && follows_report(call, *other, calls))
       last_store = nullptr;
   }
   return last_store != nullptr;

@@ -220,6 +220,31 @@ TEST(MappingCheckTest, AllowsOnlyEarlierDescriptorsToRepeatAReportDuringTheFault
               ElementsAre("application-error"));
 }
 
+TEST(MappingCheckTest, AllowsOnlyEarlierDescriptorsToRepeatAReportAfterTheFault) {
+  const auto make_file_call = [](CallKind kind, std::string operation, int object_index, int start_ms,
+                                 int error_number = 0, Version version = 1) {
+    Call call = make_call(kind, start_ms, start_ms + 1, version, error_number);
+    call.operation = std::move(operation);
+    call.object = fmt::format("recorder/workload/{}/0", object_index);
+    return call;
+  };
+  const Call store = make_call(CallKind::kBufferedUpdate, 5, 6, 1);
+  const Call fault = make_fault(10, 12'020, kClientIsolated);
+  const Call report = make_file_call(CallKind::kSync, "fsync", 1, 14'000, EIO);
+  const Call second_report = make_file_call(CallKind::kSync, "fsync", 2, 15'000, EIO);
+  const Call early_open = make_file_call(CallKind::kStep, "open", 2, 13'000);
+  const std::vector<Call> calls{store, fault, report, second_report};
+  EXPECT_THAT(find_violated_rules(calls, {early_open}), IsEmpty());
+  const Call observer_open = make_file_call(CallKind::kStep, "open", 2, 14'500, 0, /*version=*/0);
+  EXPECT_THAT(find_violated_rules(calls, {early_open, observer_open}), IsEmpty());
+  EXPECT_THAT(find_violated_rules(calls, {early_open, make_file_call(CallKind::kSync, "fsync", 3, 14'500)}),
+              IsEmpty());
+  EXPECT_THAT(find_violated_rules(calls, {make_file_call(CallKind::kStep, "open", 2, 14'500)}),
+              ElementsAre("application-error"));
+  EXPECT_THAT(find_violated_rules(calls, {early_open, make_file_call(CallKind::kSync, "fsync", 3, 13'500)}),
+              ElementsAre("application-error", "application-error"));
+}
+
 TEST(MappingCheckTest, AllowsNoReadToFailWithTheErrorOfAnMsync) {
   for (const int error_number : {ENOSPC, EIO}) {
     const Call fault = make_fault(10, 12'040, error_number == EIO ? kClientIsolated : kDiskFull);

@@ -138,7 +138,8 @@ Status TestObject::write_file(const RecordingClient& client, const WriteOptions&
     target = {.client = &client,
               .path = options.path,
               .is_mapped = options.access_method == AccessMethod::kMapping};
-    SHOAL_ASSIGN(target.file, open_file(client, options.path, options.open_flags, options.access_method));
+    SHOAL_ASSIGN(target.file,
+                 open_file(client, options.path, options.open_flags, options.access_method, version));
   }
   SHOAL_TRY(
       target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", options.path, version),
@@ -167,11 +168,12 @@ Status TestObject::rename_file(const RecordingClient& client, const std::string&
 }
 
 Result<std::unique_ptr<File>> TestObject::open_file(const RecordingClient& client, const std::string& path,
-                                                    int flags, AccessMethod access_method) const {
+                                                    int flags, AccessMethod access_method,
+                                                    Version version) const {
   std::unique_ptr<File> file;
   const char* const operation = (flags & O_ACCMODE) == O_RDWR ? "open-read-write" : "open";
   SHOAL_TRY(client.record_change(
-      describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : operation, path),
+      describe_call(CallKind::kStep, (flags & O_CREAT) != 0 ? "create" : operation, path, version),
       [&](FileSystem& file_system) -> Status {
         SHOAL_ASSIGN(file, file_system.open_file(path, flags, 0701));
         return file->set_access_method(access_method);

@@ -94,8 +94,10 @@ class TestObject {
                     const std::string& content);
   Status rename_file(const RecordingClient& client, const std::string& source, const std::string& destination,
                      Version version) const;
+  // `version` is that of the first write, and 0 for an observer.
   Result<std::unique_ptr<File>> open_file(const RecordingClient& client, const std::string& path, int flags,
-                                          AccessMethod access_method = AccessMethod::kSystemCall) const;
+                                          AccessMethod access_method = AccessMethod::kSystemCall,
+                                          Version version = 0) const;
 
   // The observe functions read at most `max_size` + 1 bytes, with one call.
   void observe_status(const RecordingClient& client, const Probe& probe, const Decoder<FileStatus>& decode);
