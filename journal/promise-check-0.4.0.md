@@ -88,7 +88,7 @@ With a move that is 10 s old, a lookup in `paused-creation-holds-directory-lock`
 | `stat` of a file waited 58 s for a mount that had ended | Each new leader restarts the 12 s of a write lease. The silence of page leases and locks is [logged](silent-holders.md), but not this one | With a paused holder and a failover every 7 s: 11.8 s with none, 19.3 s with one, and 47.9 s with five |
 | Writes gave `ETIMEDOUT` after 17 to 20 s | `wait_for_deferred_watchers` has a timeout of 15 s, which counts failovers and a starved mount too. It needs no mapping | "another mount has not applied the size" |
 | `EDQUOT` below the limit, after 40 s | Unlinked files count until they are freed, and by the manual each failover restarts their grace period; not traced | One to five refusals in each long run. The rule accepts them only after that wait and during a fault |
-| One `fsync` gave `EIO` 2 s after its mount's pause | The mount had lost stores to that mapping. Another descriptor had just reported that, but this one was open by then, so it reports it too, as on ext4. The checker's rule allows only the first report after the fault, and is unchanged | The record of the third run |
+| One `fsync` gave `EIO` 2 s after its mount's pause | The mount had lost stores to that mapping. Another descriptor had just reported that, but this one was open by then, so it reports it too, as on ext4. The checker's rule allowed only the first report after the fault. It now allows one for each descriptor that was not opened after a report | The record of the third run |
 | One `stat` gave `EBUSY` | Not diagnosed | Its mount was exiting during a truncation |
 
 ## Not checked
@@ -99,3 +99,16 @@ With a move that is 10 s old, a lookup in `paused-creation-holds-directory-lock`
 - Scheduled snapshots, `snapshot diff`, history on a full volume, and the undo window under clock jumps.
 - `syncfs` after a loss, and the read cache under memory pressure. No run counted how many reads a cache or a short lease answered.
 - A confirmation of a restored disk, which has an expected failure, and the restoration of the configuration store.
+
+## Earlier runs
+
+The full plan has all 33 [faults](../tests/promises/README.md#faults), and takes about 9 minutes. On commit `1c0e5240` it passed with 5,104,493 calls and a clean `shoal fsck --scrub`,
+on a 32-core virtual machine with a load average of about 100. No run has lost a synced change.
+
+While other clients keep moving a directory, `..` and renames took up to 22 s in that run. At load averages above 200 they took up to 66 s and failed `stalled-call`,
+and calls gave early timeouts. Both are [known issues](../docs/known-issues.md).
+
+The only run on [several machines](../docs/promise-checker.md#several-machines) is of commit `36b2ff0`, with fewer rules. It found no violation in 2,626,921 calls, under wrong clocks, two-way and one-way partitions,
+cut-off clients, growth, power loss of one and of all servers, and a destroyed machine. Six virtual machines ran the servers, and two the clients.
+
+A power loss of these virtual machines keeps completed `O_DIRECT` writes, so it cannot show a missing flush of the log.

@@ -9,7 +9,7 @@
 namespace shoal::promises {
 
 struct Violation {
-  std::string rule;  // One of the names in docs/promise-checker.md.
+  std::string rule;  // One of the names in README.md.
   std::string explanation;
   std::vector<const Call*> evidence;  // Points into the checked calls. The offending call is first.
 };

@@ -1,4 +1,4 @@
-// The record of a run: one line for each call or fault. docs/promise-checker.md has the format.
+// The record of a run: one line for each call or fault. README.md has the format.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The kinds of TestObject. docs/promise-checker.md says which promise each one checks.
+// The kinds of TestObject. README.md says which promise each one checks.
 #pragma once
 
 #include <memory>
