@@ -55,6 +55,15 @@ Nine violations were planted in a record, one at a time, and each was reported.
 Three early reports were errors of the rules, which were corrected by the manual. A write at an offset that is not buffered is atomic only within a chunk, so the size can pass a
 multiple of 1 MiB. Only a mount refuses the rename after a loss; the library reports it by `close`. A revival may mark an intact file that was written just before it.
 
+A second reader compared these rules, and that for `EDQUOT` [below](#open), with the manual, without running them:
+
+| Rule | As strict as the promise? |
+|---|---|
+| A size inside a write | Not quite. A multiple of 1 MiB is accepted for every unfinished or failed write at an offset, because the record does not show whether it was buffered. Any size is accepted inside a write of over 1,020 KiB, even an append |
+| A rename after a loss | Yes |
+| A suspect file | Not quite. `EIO` is accepted for every stream that overlaps a recovery, also `confirm-disks`. Unless the revival had a loss, its content is checked in full after `fsck --accept` |
+| `EDQUOT` below the limit | No. After 39 s any fault excuses it, and the rule does not check that unlinked files explain the difference |
+
 ### A restored machine
 
 One server ran in QEMU, which saved it with its memory while it led. After 2 to 14 s of publishes, the machine was killed and the copy resumed. The followers kept running,
