@@ -367,11 +367,18 @@ bool DirectoryMover::has_contended_move() const {
   return std::ranges::any_of(moves_, [](const auto& item) { return item.second->is_contended; });
 }
 
-Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_check) {
-  if (!has_contended_move() || !nodes_.find_attributes(node_id)) co_return;
+Task<> DirectoryMover::yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_locked_lookup,
+                                     bool may_follow_check) {
+  const auto previous_call = last_calls_.extract(thread_id);
+  if (!has_contended_move()) co_return;
   const std::optional<SystemCall> call = co_await find_system_call(loop_, thread_id, kRevalidationDelay);
   if (!call || !has_contended_move()) co_return;
-  const bool may_hold_lock = may_follow_check && call->may_hold_directory_lock(/*follows_lookup=*/false);
+  last_calls_[thread_id] = *call;
+  // A call's first GETATTR belongs to its path walk, which holds no lock.
+  const bool is_new_call = !previous_call.empty() && previous_call.mapped() != *call;
+  if (!nodes_.find_attributes(node_id) || (may_follow_locked_lookup && !is_new_call)) co_return;
+  const bool may_hold_lock =
+      may_follow_check && !is_new_call && call->may_hold_directory_lock(/*follows_lookup=*/false);
   if (is_rename(*call) ||
       (former_parents_.contains(node_id) && call->only_checks_permissions() && !may_hold_lock))
     co_await wait_for_running_moves();
@@ -507,6 +514,7 @@ Task<> DirectoryMover::run_move(NodeId node_id, Duration delay) {
   may_have_new_uses_ = true;
   if (moves_.empty()) {
     paused_threads_.clear();
+    last_calls_.clear();
     former_parents_.clear();
   }
   move->advanced.notify_all();

@@ -63,9 +63,10 @@ class DirectoryMover {
   Task<> update_path(NodeId node_id, Duration max_age, Duration timeout);
 
   // A move needs the kernel's rename mutex and the old parent's lock, and does not queue for them. So while
-  // it is failing, the threads that would take them pause at a GETATTR. This is for one that holds no lock.
-  // open and link hold the lock without a preceding LOOKUP, so they do not pause if `may_follow_check`.
-  Task<> yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_check);
+  // it is failing, the threads that would take them pause at a GETATTR during which they hold no lock.
+  // Call it for every GETATTR of an application. The flags describe the thread's previous request, which may
+  // belong to the same call. open and link hold the lock without a preceding LOOKUP, after another check.
+  Task<> yield_to_move(pid_t thread_id, NodeId node_id, bool may_follow_locked_lookup, bool may_follow_check);
   // Has the same effect on a thread whose system calls the mount may not inspect.
   void pause_after_rename(pid_t thread_id);
   // For a thread whose system call the kernel will repeat, and which needs the node's move.
@@ -158,6 +159,8 @@ class DirectoryMover {
   RunningPlans plans_{loop_};
   absl::flat_hash_set<NodeId> former_parents_;         // Of the directories in `moves_`.
   absl::flat_hash_map<pid_t, NodeId> paused_threads_;  // With the awaited node, or 0 after a rename.
+  // The call of each thread's last GETATTR, if a move was contended then.
+  absl::flat_hash_map<pid_t, SystemCall> last_calls_;
   GenerationCache<NodeLocation, NodeId> former_occupants_{64};
   GenerationCache<NodeId, MonotonicTime> move_times_{64};
   GenerationCache<InodeId, std::string> name_hints_{256};

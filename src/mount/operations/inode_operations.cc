@@ -72,9 +72,11 @@ Task<Status> FileSystem::get_attributes(Request& request, NodeId node_id, bool h
   request.enable_abandonment();
   co_await link_counts_.prepare_check(request.get_thread_id());
   co_await mover_.wait_if_paused(request.get_thread_id(), node_id);
-  if (!is_own && !lookup_history_.may_hold_lock(request.get_thread(), node_id))
+  if (!is_own) {
     co_await mover_.yield_to_move(request.get_thread_id(), node_id,
+                                  lookup_history_.may_hold_lock(request.get_thread(), node_id),
                                   lookup_history_.may_follow_check(request.get_thread()));
+  }
   Result<Attributes> attributes = co_await fetch_attributes(request, node_id);
   if (!is_shrinking) {
     const bool was_truncated = co_await truncations_.wait_for_truncation(node_id);
