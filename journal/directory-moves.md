@@ -159,3 +159,10 @@ This stays open. The timeout also breaks deadlocks, so a fix needs the mount to 
 
 `open` with `O_CREAT` and `link` check the directory's permissions under its lock without a directly preceding LOOKUP, so they paused there for a blocked move.
 [The promise check](promise-check-0.4.0.md#renames-that-stalled-for-77-s) has the evidence and the fix.
+
+That rule took any preceding GETATTR for a check of the same call. So a process that created names in its working directory and called `stat` on each never paused.
+With 8 such processes, `..` of a moved subdirectory was blocked until they were stopped: after 15 s in 3 of 3 runs, and after 60 s in `creations-starve-move`, for both `open` and `link`.
+Absolute paths were not affected, because the LOOKUP of the directory precedes its check. Before that rule, the same workload paused under the lock, and had not ended after 45 s.
+
+While a move is contended, the mount now records the system call of each thread's last GETATTR. A GETATTR of a different call is that call's first, so it belongs to the path walk and may pause.
+The lookup of `..` then took at most 0.01 s. No creation failed in either version. A `stat` of the missing name before each `open` did not starve the move even without this change.

@@ -63,6 +63,11 @@ Each run followed a restart. On new clusters the event loops needed 2.5 to 2.9 Â
 | No preload while the leader prefetches | 5.5 to 7.7 | One page cache miss starts 5 minutes of prefetching, which reads each cached record on the event loop, and often twice |
 | Preloading into the read cache | 4.2 to 4.5, where the final version had 2.6 to 3.2 | Keys collide in its direct-mapped table, and each repeated read contends with the threads for the block cache's lock |
 
+A later check ran searches of 12,000 files in two wide directories, beside `chown` and publishes, during kills, stops, a pause, two erased disks, growth and a drain.
+In its second run, 31 searches equalled the expected set, while 689 more ran concurrently. `--delete` removed 2,351 files, and none of 1,369 whose owner a racing `chown` had changed first.
+The first run reported wrong removals, because its checker trusted a successful `chown`. That call can resolve its path before the unlink and change the unlinked inode, so the second run also required a successful `stat` after it.
+Thread safety was checked by reading the code, without a sanitizer.
+
 ## Roofline
 
 **1 million files a second was not measured on this loaded machine.** Extrapolated from the CPU times, with wide directories, the event loops of 4 leaders allow 1.0 to 1.6 million, where they allowed 420,000,

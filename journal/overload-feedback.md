@@ -88,6 +88,27 @@ In `proxy-without-owner` the slowest operation takes 253 ms, and no watch expire
 40 of those are probes of healthy proxies, because a repetition that is held for over 0.2 s looks like a silent leader. Exempting it from that check is not built.
 A read from an owner that answers nobody fails up to 10 s later, or by a sixteenth of the request timeout if that is less.
 
+## On real servers
+
+The builds before and after the remedies ran on 9 servers in network namespaces, at load averages of up to 290. Five mounts polled shared names, directory owners and open files on each set.
+A sixth changed them, and contended for locks that one of the five held. Each read was compared with the last change acknowledged before it.
+In 28 faults on each build, there was no stale read, error, lost lock or crash. The longest reads, in seconds:
+
+| Fault | Runs | Before | After |
+|---|--:|--:|--:|
+| A leader is killed, stopped, paused or cut off from the other sets | 14 | 0.6 | 0.6 |
+| A set is paused for 0.35 s of every 0.4 s | 1 | 0.4 | 0.8 |
+| A set is cut off from the other sets for 7 s | 3 | 1.5 | 1.5 |
+| A leader's round trip takes 400 ms: reads of its set; of other sets | 2 | 2.1; 0.9 | 2.1; 1.5 |
+| Another leader is paused or killed meanwhile | 2 | 0.5 | 0.3 |
+| Growth, and a drain | 2 | Under 0.3 | 0.3 |
+| A set is down, paused or cut off from the readers for 7 s: reads of other sets | 4 | 0.3 | 0.5 |
+
+So few runs show no difference. Expired watches were not counted. No read of an open file took over 1.0 s, but when a whole set was unavailable its readers were blocked in other calls.
+
+With `request_timeout` at 16 s and a dead owner, a `stat` of a shared directory failed after 33.3 to 33.5 s, against 32.3 to 32.5 s before, where one of six took 16.3 s.
+The added sixteenth is as predicted. Why the call takes two timeouts in both builds was not traced.
+
 ## Growth and a machine's return
 
 The cause of the stalls of 8.2 s is **not established**. One seed with 160 clients, in which 8 sets grow to 9, gave these counts. The simulator has no cost for a handshake, and this load changes nothing.
