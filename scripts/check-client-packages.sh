@@ -31,10 +31,10 @@ get_mount_pid() { grep -oP 'process \K[0-9]+(?= serves)' "$log_path" | tail -n 1
 
 # Sets child_pid to a child of the mount process that has the name $1, and another id than $2.
 find_child_process() {
-  child_pid=$(cat /proc/[0-9]*/stat 2>/dev/null |
-    awk -v name="($1)" -v parent="$(get_mount_pid)" -v excluded="${2-0}" \
-      '$2 == name && $4 == parent && $1 != excluded { print $1 }' || true)
-  [[ -n $child_pid ]]
+  for child_pid in $(cat "/proc/$(get_mount_pid)"/task/*/children 2>/dev/null || true); do
+    if [[ $child_pid != "${2-}" ]] && grep -sqx "$1" "/proc/$child_pid/comm"; then return; fi
+  done
+  return 1
 }
 
 # Writes the file $1 through the mount, and reads the example's file, which another client has written.
