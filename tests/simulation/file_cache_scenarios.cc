@@ -46,8 +46,12 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
     return loop_.now() < expiry_time_ ? std::optional(attributes_.size) : std::nullopt;
   }
 
-  // From now on a greater size is applied only after a page fault, as during a lowering of a kernel's size.
-  void defer_growth() { defers_growth_ = true; }
+  // From now on a greater size is applied only after a page fault, as during a lowering of a kernel's size,
+  // and not within `delay`.
+  void defer_growth(Duration delay = 0s) {
+    defers_growth_ = true;
+    deferral_end_time_ = loop_.now() + delay;
+  }
 
   // From now on a greater size is applied after `delay`, as behind a slow removal of pages.
   void delay_growth(Duration delay) { growth_delay_ = delay; }
@@ -104,6 +108,7 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
  private:
   Task<> apply_growth(Attributes attributes) {
     if (growth_delay_ != 0s) co_await sleep_for(loop_, growth_delay_);
+    if (loop_.now() < deferral_end_time_) co_await sleep_for(loop_, deferral_end_time_ - loop_.now());
     if (defers_growth_) expect_value(co_await file_->read(0, kCachedLength), "read");
     if (attributes.version >= attributes_.version) attributes_ = attributes;
   }
@@ -119,6 +124,7 @@ class ModelCache final : public FileCache, public std::enable_shared_from_this<M
   Status writeback_status_;
   bool has_watch_lapsed_ = false;
   bool defers_growth_ = false;
+  MonotonicTime deferral_end_time_;
   Duration growth_delay_{};
   std::uint64_t announced_size_ = 0;
   TaskScope growths_;
@@ -748,6 +754,28 @@ void run_deferred_watcher(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The writer is cut off from the set for longer than its deadlock timeout, while a watcher defers its write.
+void run_outage_beside_deferred_watcher(Simulation& simulation) {
+  constexpr Duration kOutageDuration = 20s;  // The next attempt follows after about 21 s.
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const std::unique_ptr<OpenFile> file = test_bed.connect_client("writer").client.open_file(inode_id);
+  ModelCache& cache = ModelCache::create(test_bed.connect_client("watcher"), inode_id);
+  expect_value(simulation.run_task(cache.start_watch()), "watch");
+  cache.defer_growth(kOutageDuration + 3s);
+  std::optional<MonotonicTime> outage_end_time;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> std::optional<Duration> {
+    if (packet.request.change_page_lease().action() != pb::ChangePageLease::NOTIFY_WATCHERS) return 0s;
+    const MonotonicTime now = cache.get_loop().now();
+    if (!outage_end_time) outage_end_time = now + kOutageDuration;
+    if (now < *outage_end_time) return std::nullopt;
+    return 0s;
+  });
+  write_content(test_bed, *file, 0, "x");
+  expect_true(outage_end_time.has_value(), "the watcher has not deferred the write");
+  expect_true(cache.find_cached_size().value_or(1) == 1, "the watcher has an outdated size");
+}
+
 // Processes that open a file at the same time share one request, and none returns before the grant.
 void run_concurrent_opens(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 1), kNoWorkers);
@@ -776,6 +804,7 @@ const DirectedScenarios kScenarios{{"concurrent-opens", run_concurrent_opens},
                                    {"loads-beside-writes", run_loads_beside_writes},
                                    {"leased-watchers", run_leased_watchers},
                                    {"deferred-watcher", run_deferred_watcher},
+                                   {"outage-beside-deferred-watcher", run_outage_beside_deferred_watcher},
                                    {"handover-during-publish", run_handover_during_publish},
                                    {"slow-watcher", run_slow_watcher},
                                    {"watch-with-large-acl", run_watch_with_large_acl},

@@ -14,6 +14,8 @@ constexpr Duration kMinFillLifetime = 1ms;
 constexpr Duration kMaxFillLifetime = 50ms;
 // It outlasts the wait for a silent holder.
 constexpr Duration kDeadlockTimeout = (kMaxMissedPageRenewalCount + 3) * kPageRenewalPeriod;
+// A longer request for deferred watchers has waited for the set, so the excess is no sign of a deadlock.
+constexpr Duration kMaxCountedRequestDuration = kDeadlockTimeout / 5;
 // The end of a fragmented lease writes back every page. A writable lease therefore releases its smallest
 // ranges beyond this count. Each range has two bounds.
 constexpr std::size_t kMaxKeptRangeCount = kMaxPageBoundCount / 4;
@@ -241,18 +243,21 @@ Task<Status> PageLease::send_change(pb::ChangePageLease::Action action, PageRang
 }
 
 Task<Status> PageLease::wait_for_deferred_watchers() {
-  const MonotonicTime deadline = session_.get_loop().now() + kDeadlockTimeout;
+  const EventLoop& loop = session_.get_loop();
+  Duration remaining_time = kDeadlockTimeout;
   const std::uint64_t awaited_count = deferred_notification_count_;
   while (confirmed_notification_count_ < awaited_count) {
-    if (session_.get_loop().now() >= deadline)
+    if (remaining_time <= 0s)
       co_return make_error(ErrorCode::kTimeout, "another mount has not applied the size of inode {}",
                            inode_id_);
     const std::uint64_t count = deferred_notification_count_;
     pb::SetRequest request;
     request.mutable_change_page_lease()->set_inode_id(inode_id_);
     request.mutable_change_page_lease()->set_action(pb::ChangePageLease::NOTIFY_WATCHERS);
+    const MonotonicTime start_time = loop.now();
     const SetReply reply = co_await session_.call_mutation(get_slot(inode_id_), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
+    remaining_time -= std::min<Duration>(loop.now() - start_time, kMaxCountedRequestDuration);
     if (!reply.response.outcome().has_deferred_watchers())
       confirmed_notification_count_ = std::max(confirmed_notification_count_, count);
   }
