@@ -1,4 +1,5 @@
 // One replica's index omits records and reports success. Nothing may be destroyed because of that.
+#include "protocol/protocol_limits.h"
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -247,6 +248,26 @@ void run_narrow_listing_with_omission(Simulation& simulation) {
   expect_true(listing.code == ErrorCode::kIo, "expected an I/O error: {}", listing.describe());
 }
 
+void run_paged_listing_with_omission(Simulation& simulation) {
+  ClusterOptions options = generate_options(simulation, 1, kNeverWideningThreshold);
+  options.storage.memory_bytes = 8 * kMiB;
+  options.storage.index_flush_log_bytes = 4 * kMiB;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  const InodeId directory_id = test_bed.create_unrecorded_directory();
+  run_in_bulk(test_bed, kEntryPageSize + 2, [&](std::size_t index) -> Task<Status> {
+    const Location location{directory_id, std::to_string(index)};
+    co_return to_status(co_await test_bed.get_client().create(location, {}));
+  });
+  pb::EntryName hidden_name;
+  hidden_name.set_directory_id(directory_id);
+  hidden_name.set_name("1000");
+  hide_keys(restart_set(test_bed), make_entry_key(hidden_name));
+  const std::unique_ptr<DirectoryStream> stream = test_bed.get_client().open_directory(directory_id);
+  Result<std::vector<DirectoryEntry>> page = simulation.run_task(stream->read_page());
+  while (page && !page->empty()) page = simulation.run_task(stream->read_page());
+  expect_code(page, ErrorCode::kIo, "the listing");
+}
+
 constexpr int kBulkFileCount = 16;
 
 void create_bulk_files(TestBed& test_bed) {
@@ -304,6 +325,7 @@ const DirectedScenarios kScenarios{{"move-with-persistent-omission", run_move_wi
                                    {"rebuild-with-omission", run_rebuild_with_omission},
                                    {"only-source-with-omission", run_rebuild_from_only_source_with_omission},
                                    {"narrow-listing-with-omission", run_narrow_listing_with_omission},
+                                   {"paged-listing-with-omission", run_paged_listing_with_omission},
                                    {"widening-with-omission", run_widening_with_omission},
                                    {"rmdir-with-omission", run_directory_removal_with_omission},
                                    {"chunk-sweep-with-omission", run_chunk_sweep_with_hidden_inode},

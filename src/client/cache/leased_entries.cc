@@ -69,7 +69,10 @@ Task<Result<NarrowListing>> fetch_narrow_listing(Session& session, InodeId direc
   const SetReply reply = co_await call;
   SHOAL_CO_TRY(reply.get_status());
   const pb::ListingPage& page = reply.response.listing_page();
-  if (page.has_snapshot_timestamp()) co_return NarrowListing{.snapshot_timestamp = page.snapshot_timestamp()};
+  if (page.has_snapshot_timestamp()) {
+    co_return NarrowListing{.snapshot_timestamp = page.snapshot_timestamp(),
+                            .snapshot_entry_count = page.snapshot_entry_count()};
+  }
   NarrowListing listing;
   SHOAL_CO_TRY(append_entries(page, listing.entries));
   if (find_leased_directory(session, directory_id) != nullptr)

@@ -17,6 +17,7 @@ void count_missing_name(Session& session, InodeId directory_id);
 struct NarrowListing {
   std::vector<DirectoryEntry> entries;
   std::optional<Timestamp> snapshot_timestamp;  // Instead, if they exceed one page.
+  std::uint32_t snapshot_entry_count = 0;
 };
 
 // Fails with kDirectoryIsWide.

@@ -42,13 +42,25 @@ class Listing final : public DirectoryStream {
     const bool is_first_page = !std::exchange(is_started_, true);
     if (pinned_scan_) {
       SHOAL_CO_TRY(co_await fill_page(*pinned_scan_, kMinPageSize));
-      if (pinned_scan_->is_finished()) release_pins();
+      if (pinned_scan_->is_finished()) {
+        release_pins();
+        SHOAL_CO_TRY(check_entry_count());
+      }
     }
+    returned_count_ += page_.size();
     if (!is_internal_) session_.walks.record_page(id_.directory_id(), page_, is_first_page);
     co_return std::exchange(page_, {});
   }
 
  private:
+  // For a finished scan. A wide directory has no count to compare with.
+  [[nodiscard]] Status check_entry_count() const {
+    const std::size_t found_count = returned_count_ + page_.size();
+    if (found_count >= narrow_entry_count_) return {};
+    return make_error(ErrorCode::kIo, "the scan of directory {} found {} entries, but its entry_count is {}",
+                      id_.directory_id(), found_count, narrow_entry_count_);
+  }
+
   // The home is asked even about a directory that is known to be wide, to confirm that it still exists.
   Task<Status> start_listing() {
     std::vector<Task<Status>> calls;
@@ -69,8 +81,10 @@ class Listing final : public DirectoryStream {
   }
 
   Task<Status> list_narrow_directory() {
+    narrow_entry_count_ = 0;
     SHOAL_CO_ASSIGN(NarrowListing listing, co_await fetch_narrow_listing(session_, id_.directory_id()));
     narrow_timestamp_ = listing.snapshot_timestamp;
+    narrow_entry_count_ = listing.snapshot_entry_count;
     page_ = std::move(listing.entries);
     co_return {};
   }
@@ -184,6 +198,8 @@ class Listing final : public DirectoryStream {
   bool is_started_ = false;
   SlotSet pinned_slots_;
   std::optional<Timestamp> narrow_timestamp_;  // Present if the directory is narrow and exceeds one page.
+  std::uint32_t narrow_entry_count_ = 0;       // At narrow_timestamp_. 0 if the directory is wide.
+  std::size_t returned_count_ = 0;
   std::optional<DirectoryScan> pinned_scan_;
   TaskScope renewal_;
 };

@@ -166,6 +166,7 @@ Status scan_entries(SetState& state, Table table, const EntryKeyParts& start, co
 Status list_narrow_entries(SetState& state, const pb::Attributes& directory, pb::ListingPage& page) {
   if (directory.directory().entry_count() > kEntryPageSize) {
     page.set_snapshot_timestamp(state.get_clock());
+    page.set_snapshot_entry_count(directory.directory().entry_count());
     return {};
   }
   SHOAL_TRY(scan_prefix(state.store, make_key(Table::kNarrowEntry, directory.inode_id()),
