@@ -86,6 +86,7 @@ Status SetState::initialize(const pb::InitializeSet& request) {
   identity_.set_format_version(kSetFormatVersion);
   identity_.set_set_id(set_id_);
   *identity_.mutable_options() = request.options();
+  if (command_version >= 3) identity_.set_upgraded_at(0);
   for (const pb::SlotAssignment& assignment : request.assignments()) {
     if (assignment.set_id() == set_id_) slot_map_.merge(assignment);
   }
@@ -148,6 +149,10 @@ void SetState::start_command(const pb::SetCommand& command) {
     put_record(store, make_key(Table::kIdentity), identity_);
   }
   advance_clock(counters_, command);
+  if (command.version() >= 3 && is_initialized() && !identity_.has_upgraded_at()) {
+    identity_.set_upgraded_at(get_clock());
+    put_record(store, make_key(Table::kIdentity), identity_);
+  }
   if (command.revival_version() > counters_.revival_version()) record_lost_resolutions(*this);
   SHOAL_CHECK(get_clock() >= previous_clock, "the logical clock never decreases: clock={} previous_clock={}",
               get_clock(), previous_clock);

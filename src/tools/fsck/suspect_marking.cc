@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <set>
+
 #include "protocol/inode_version.h"
 #include "protocol/stripes.h"
 #include "state/namespace/revival_records.h"
@@ -33,6 +35,9 @@ class SuspectMarker {
     for (const auto& [set_id, description] : descriptions) {
       if (description.identity().has_lost_after())
         lost_after_ = std::min(lost_after_, description.identity().lost_after());
+      if (description.identity().has_lost_after() &&
+          description.identity().lost_after() < description.identity().upgraded_at())
+        outdated_set_ids_.insert(set_id);
       // An uncertain election that has provably dropped entries counts as a revival.
       for (const pb::SetClock& witnessed : description.witnessed_clocks()) {
         const auto other = descriptions.find(witnessed.set_id());
@@ -88,6 +93,15 @@ class SuspectMarker {
     return revived_slots_.contains(get_slot(inode_id));
   }
 
+  // An earlier release recorded no time, so its write may be one that the inode's set has lost.
+  [[nodiscard]] Timestamp get_latest_write_time(const ChunkKeyParts& key, const pb::Chunk& chunk) const {
+    const SetId inode_set_id = session_.router.find_owner(get_slot(key.inode_id));
+    const bool may_be_later = chunk.written_at() == 0 && !chunk.extents().empty() &&
+                              outdated_set_ids_.contains(inode_set_id) &&
+                              session_.router.find_owner(key.slot) != inode_set_id;
+    return may_be_later ? UINT64_MAX : chunk.written_at();
+  }
+
   void add_chunk(const pb::Record& record, std::map<InodeId, Evidence>& evidence_by_id) {
     pb::Chunk chunk;
     if (record.key().size() != make_chunk_key(0, 0).size() || !chunk.ParseFromString(record.value())) return;
@@ -98,7 +112,7 @@ class SuspectMarker {
       return;
     }
     Evidence& evidence = evidence_by_id[key.inode_id];
-    evidence.changed_at = std::max(evidence.changed_at, chunk.written_at());
+    evidence.changed_at = std::max(evidence.changed_at, get_latest_write_time(key, chunk));
     evidence.data_epoch = std::max(evidence.data_epoch, chunk.data_epoch());
     evidence.data_end = std::max(evidence.data_end, get_data_end(key.index, chunk));
     evidence.chunk_indexes.add(key.index);
@@ -180,6 +194,7 @@ class SuspectMarker {
   const RepairRequest& request_;
   SlotSet revived_slots_;
   Timestamp lost_after_ = kNoKnownLoss;  // The earliest of all revived sets.
+  std::set<SetId> outdated_set_ids_;     // The revived sets that may have lost writes of an earlier release.
   std::uint64_t max_id_ = 0;
   std::uint64_t record_count_ = 0;
   std::uint64_t mark_count_ = 0;

@@ -7,7 +7,7 @@ from pathlib import Path
 from . import IS_CONTROL, require
 
 
-def start_from_fixture(cluster, fixture_name, create_volume):
+def start_from_fixture(cluster, fixture_name, create_volume, expects_health=True):
     """Starts the nodes on the fixture's directories. With --control, `create_volume(cluster)` writes them instead.
 
     If SHOAL_FIXTURE_OUTPUT is set too, they are archived at that path.
@@ -28,4 +28,4 @@ def start_from_fixture(cluster, fixture_name, create_volume):
         cluster.write_client_settings()
     for node in cluster.nodes.values():
         node.start()
-    require(cluster.wait_until_healthy(), "the restarted volume is not healthy")
+    require(not expects_health or cluster.wait_until_healthy(), "the restarted volume is not healthy")
