@@ -22,6 +22,15 @@ Bytes assemble_chunk_content(const SetReply& reply, Interval range, std::uint32_
   return Bytes(std::move(content));
 }
 
+void record_chunk_clock(ChunkClocks& clocks, const SetReply& reply) {
+  const auto latest = std::ranges::find(clocks, reply.set_id, &pb::SetClock::set_id);
+  if (latest == clocks.end()) {
+    *clocks.Add() = get_set_clock(reply);
+  } else {
+    latest->set_clock(std::max(latest->clock(), reply.response.clock()));
+  }
+}
+
 pb::SetRequest make_chunk_write(InodeId inode_id, const ChunkRange& range, const pb::StripeState& stripes) {
   pb::SetRequest request;
   pb::WriteChunk& write = *request.mutable_write_chunk();

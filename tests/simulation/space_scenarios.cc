@@ -394,11 +394,17 @@ void run_stalled_write_on_full_volume(Simulation& simulation) {
   simulation.run_for(2 * kOpenWriteTimeout + kReuseDeadline);
   volume.fill_with_one_file();
   gate.release();
+  bool has_chunk_clock = false;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    has_chunk_clock |= !packet.request.reserve_chunks().chunk_clocks().empty();
+    return 0s;
+  });
   expect_true(simulation.run_until([&] { return length.has_value(); }, 2min), "the write did not return");
   const std::size_t written_length = expect_value(*length, "a write that has changed its file");
   const Bytes stored = expect_value(simulation.run_task(file->read(kChunkSize, 8)), "read");
   expect_true(written_length == 2 && stored.view() == "00aa", "written_length={} content={}", written_length,
               stored.view());
+  expect_true(has_chunk_clock, "the abandonment of the write had no chunk_clocks");
 }
 
 const DirectedScenarios kScenarios{{"stalled-write-on-full-volume", run_stalled_write_on_full_volume},

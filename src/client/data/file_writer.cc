@@ -6,7 +6,6 @@
 #include "client/data/file_holes.h"
 #include "client/names/lookup.h"
 #include "routing/call_age.h"
-#include "routing/chunk_content.h"
 
 namespace shoal {
 namespace {
@@ -276,6 +275,7 @@ Task<Result<pb::Outcome>> FileWriter::reserve_chunks(const Modification& modific
     reservation.mutable_written_range()->set_end(modification.end);
   }
   if (previous_epoch) reservation.set_previous_epoch(*previous_epoch);
+  if (purpose == pb::ReserveChunks::PURPOSE_ABANDON) *reservation.mutable_chunk_clocks() = chunk_clocks_;
   co_return co_await call_inode(std::move(request));
 }
 
@@ -319,8 +319,7 @@ Task<Status> FileWriter::modify_later_chunk(const Modification& modification, co
   const SetReply reply = co_await session_.call_chunk_write(
       get_chunk_slot(inode_id_, range.index), std::move(request), modification.content.get_payloads(range));
   SHOAL_CO_TRY(reply.get_status());
-  if (pb::SetClock& latest = chunk_clocks_[reply.set_id]; latest.clock() < reply.response.clock())
-    latest = get_set_clock(reply);
+  record_chunk_clock(chunk_clocks_, reply);
   co_return {};
 }
 
@@ -334,7 +333,7 @@ Task<Result<pb::Outcome>> FileWriter::modify_inode(const Modification& modificat
   write.set_closes_write(modification.closes_write);
   write.set_buffering_time(buffering_time_);
   if (stripes != nullptr) write.set_data_epoch(stripes->data_epoch());
-  for (const auto& [set_id, set_clock] : chunk_clocks_) *write.add_chunk_clocks() = set_clock;
+  *write.mutable_chunk_clocks() = chunk_clocks_;
   const bool is_append = modification.finishes_append || modification.continues_append;
   if (is_append || (!modification.content.empty() && modification.end > modification.offset))
     write.set_end(modification.end);

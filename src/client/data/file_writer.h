@@ -11,6 +11,7 @@
 #include "client/data/chunked_content.h"
 #include "client/locks/lock_grant.h"
 #include "client/session.h"
+#include "routing/chunk_content.h"
 
 namespace shoal {
 
@@ -115,7 +116,7 @@ class FileWriter {
   MonotonicTime call_start_time_ = session_.get_loop().now();  // The wait for space counts from it.
   MonotonicTime progress_time_ = call_start_time_;  // The timeout of fenced attempts counts from it.
   pb::SetClock inode_clock_;                        // See state/namespace/witnessed_clocks.h.
-  std::map<SetId, pb::SetClock> chunk_clocks_;
+  ChunkClocks chunk_clocks_;
   std::size_t applied_length_ = 0;
   std::int64_t buffering_time_ = 0;  // Not 0 for buffered writes.
   const pb::SetAttributes* time_changes_ = nullptr;

@@ -28,6 +28,12 @@ IntervalSet get_outdated_chunks(const pb::StripeState& stripes) {
   return indexes.intersect(IntervalSet(stripes.reserved_bounds()));
 }
 
+Task<Status> collect_clocks(Task<Result<std::vector<SetReply>>> call, ChunkClocks& clocks) {
+  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies, co_await call);
+  for (const SetReply& reply : replies) record_chunk_clock(clocks, reply);
+  co_return {};
+}
+
 }  // namespace
 
 ChunkCollector::ChunkCollector(LeaderContext& context, const OpenWriteDeadlines& open_writes,
@@ -102,12 +108,13 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   pb::TrimChunks trim;
   trim.set_inode_id(inode_id);
   pb::SetCommand command;
+  ChunkClocks clocks;
   if (!inode) {
     // The inode was removed after its record had been read.
     if (record.empty()) co_return {};
     const auto removed_stripes = parse_record<pb::StripeState>(record);
     trim.set_unlinked_at(removed_stripes.unlinked_at());
-    SHOAL_CO_TRY(co_await trim_chunks(trim, IntervalSet(removed_stripes.reserved_bounds())));
+    SHOAL_CO_TRY(co_await trim_chunks(trim, IntervalSet(removed_stripes.reserved_bounds()), clocks));
     command.mutable_collect_garbage()->add_keys(make_key(Table::kTruncated, inode_id));
     // Each command removes a part of the block map, and the last one the record.
     for (Urgency urgency = Urgency::kDeferred; context_.state.owns(get_slot(inode_id));
@@ -125,7 +132,8 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   if (stripes.truncations().empty()) co_return {};
   trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
-  SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes)));
+  SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes), clocks));
+  *command.mutable_finish_truncation()->mutable_chunk_clocks() = std::move(clocks);
   command.mutable_finish_truncation()->set_inode_id(inode_id);
   command.mutable_finish_truncation()->set_data_epoch(stripes.data_epoch());
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
@@ -152,7 +160,8 @@ Task<Status> ChunkCollector::expire_append(InodeId inode_id, std::uint64_t epoch
   co_return co_await context_.propose_for_slot(get_slot(inode_id), std::move(command));
 }
 
-Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes) {
+Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
+                                         ChunkClocks& clocks) {
   const auto is_unreachable = [this](Slot slot) { return has_unreachable_owner(context_.router, slot); };
   PartialTrim partial;
   if (trim.has_stripes()) partial.data_epoch = trim.stripes().data_epoch();
@@ -170,14 +179,15 @@ Task<Status> ChunkCollector::trim_chunks(pb::TrimChunks trim, IntervalSet chunk_
       partial.skipped_slots.push_back(slot);
     return false;
   };
-  SHOAL_CO_TRY(co_await trim_selected_chunks(trim, std::move(chunk_indexes), select_slot));
+  SHOAL_CO_TRY(co_await trim_selected_chunks(trim, std::move(chunk_indexes), select_slot, clocks));
   if (skipped_set_ids.empty()) co_return {};
   partial_trims_[trim.inode_id()] = std::move(partial);
   co_return ErrorCode::kUnavailable;
 }
 
 Task<Status> ChunkCollector::trim_selected_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
-                                                  absl::FunctionRef<bool(Slot)> select_slot) {
+                                                  absl::FunctionRef<bool(Slot)> select_slot,
+                                                  ChunkClocks& clocks) {
   std::uint64_t remaining_count = chunk_indexes.count_values();
   // Most of that many chunks may not exist, and every slot can be searched for those that do.
   if (remaining_count > kSlotCount) {
@@ -186,7 +196,7 @@ Task<Status> ChunkCollector::trim_selected_chunks(pb::TrimChunks trim, IntervalS
     context_.layout.get_slot_map().visit(kAllSlots, [&](Interval interval, const SlotOwner& /*owner*/) {
       if (select_slot(interval.begin)) slots.add(interval);
     });
-    co_return co_await trim_slots(std::move(trim), std::move(slots));
+    co_return co_await trim_slots(std::move(trim), std::move(slots), clocks);
   }
   pb::SetRequest request;
   *request.mutable_trim_chunks() = trim;
@@ -202,14 +212,15 @@ Task<Status> ChunkCollector::trim_selected_chunks(pb::TrimChunks trim, IntervalS
       SlotSet slots;
       for (const auto& [slot, chunk_index] : chunks) slots.add(slot);
       SHOAL_CO_TRY(co_await run_while_reachable(
-          context_.router, std::move(slots), context_.router.call_item_owners(chunks, request, add_chunk)));
+          context_.router, std::move(slots),
+          collect_clocks(context_.router.call_item_owners(chunks, request, add_chunk), clocks)));
       chunks.clear();
     }
   }
   co_return {};
 }
 
-Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots) {
+Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots, ChunkClocks& clocks) {
   // Each round during an outage would otherwise repeat the batches that precede the failed set's.
   if (has_unreachable_owner(context_.router, slots)) co_return ErrorCode::kUnavailable;
   pb::SetRequest request;
@@ -222,8 +233,8 @@ Task<Status> ChunkCollector::trim_slots(pb::TrimChunks trim, SlotSet slots) {
       if (--remaining_count % kSlotBatchSize != 0) continue;
       Status status;
       do {
-        status =
-            co_await run_while_reachable(context_.router, batch, context_.router.call_owners(batch, request));
+        status = co_await run_while_reachable(
+            context_.router, batch, collect_clocks(context_.router.call_owners(batch, request), clocks));
       } while (status.code() == ErrorCode::kWouldBlock);
       SHOAL_CO_TRY(status);
       batch = {};

@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/common/generation_cache.h"
+#include "routing/chunk_content.h"
 #include "server/data/open_write_deadlines.h"
 #include "server/data/pending_appends.h"
 #include "server/service/leader_context.h"
@@ -41,10 +42,10 @@ class ChunkCollector {
   Task<Status> expire_open_writes(InodeId inode_id, pb::OpenWrites writes);
   Task<Status> expire_append(InodeId inode_id, std::uint64_t epoch);
   // If some owners are unreachable, trims the chunks of the others once, and fails with kUnavailable.
-  Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes);
+  Task<Status> trim_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes, ChunkClocks& clocks);
   Task<Status> trim_selected_chunks(pb::TrimChunks trim, IntervalSet chunk_indexes,
-                                    absl::FunctionRef<bool(Slot)> select_slot);
-  Task<Status> trim_slots(pb::TrimChunks trim, SlotSet slots);
+                                    absl::FunctionRef<bool(Slot)> select_slot, ChunkClocks& clocks);
+  Task<Status> trim_slots(pb::TrimChunks trim, SlotSet slots, ChunkClocks& clocks);
 
   // In chunk_collector_sweep.cc.
   Task<> check_changed_chunks();

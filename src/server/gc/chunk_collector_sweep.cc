@@ -85,7 +85,8 @@ Task<bool> ChunkCollector::remove_chunks_if_inode_is_missing(InodeId inode_id, S
     status = reply.get_status();
     pb::TrimChunks trim;
     trim.set_inode_id(inode_id);
-    if (status) status = co_await trim_slots(std::move(trim), slots);
+    ChunkClocks unused_clocks;
+    if (status) status = co_await trim_slots(std::move(trim), slots, unused_clocks);
   }
   if (!status) unchecked_slots_[inode_id].add(slots);
   co_return false;

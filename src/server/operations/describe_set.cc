@@ -15,11 +15,7 @@ Status read_state(const pb::SetRequest& /*request*/, const ReadContext& context)
   for (const auto& [project_id, retention] : context.state.retentions.get_all())
     description.add_history_project_ids(project_id);
   if (!context.state.get_incarnation().is_fenced()) return {};
-  for (const auto& [set_id, clock] : context.state.witnessed_clocks.get_clocks()) {
-    pb::SetClock& set_clock = *description.add_witnessed_clocks();
-    set_clock.set_set_id(set_id);
-    set_clock.set_clock(clock);
-  }
+  *description.mutable_witnessed_clocks() = context.state.witnessed_clocks.list_clocks();
   return {};
 }
 

@@ -83,6 +83,7 @@ Status add_handoff(SetState& state, pb::ImportBatch& batch) {
     handoff.add_evicted_client_ids(client_id);
   for (const auto& [project_id, retention] : state.retentions.get_all())
     *handoff.add_retentions() = retention;
+  *handoff.mutable_witnessed_clocks() = state.witnessed_clocks.list_clocks();
   for (auto [pin_id, pin] : state.pins.get_all()) {
     const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));
     *pin.mutable_slots() = slots.to_slot_list();

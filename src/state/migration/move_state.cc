@@ -350,6 +350,7 @@ Status MoveState::import_records(const pb::ImportBatch& batch) {
 
 Status MoveState::take_ownership(const pb::Move& move, const pb::ImportBatch::Handoff& handoff) {
   state_.raise_counters(handoff.counters());
+  for (const pb::SetClock& witnessed : handoff.witnessed_clocks()) record_witnessed_clock(state_, witnessed);
   for (const pb::ListingPin& pin : handoff.pins()) state_.pins.add(pin);
   state_.retentions.merge_handoff(handoff.retentions(), /*owns_slots=*/!state_.get_owned_slots().empty());
   if (is_enforced(SafetyRule::kMoveEvictions)) {

@@ -112,12 +112,6 @@ Status update_block_map(SetState& state, pb::Attributes& attributes, const pb::W
   return {};
 }
 
-void record_clock(SetState& state, const pb::SetClock& reported) {
-  // The request's clock includes a true one.
-  if (reported.set_id() != kNoSet && reported.set_id() != state.get_set_id())
-    state.witnessed_clocks.raise_clock(reported.set_id(), std::min(reported.clock(), state.get_clock()));
-}
-
 Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& request,
                    std::uint32_t payload_size, pb::Outcome& outcome) {
   pb::Attributes& attributes = *inode.mutable_attributes();
@@ -134,7 +128,7 @@ Status apply_write(SetState& state, pb::Inode& inode, const pb::WriteInode& requ
   attributes.set_size(std::max({attributes.size(), payload_end, request.end()}));
   if (request.has_data_epoch() && attributes.has_stripes() && state.command_version >= 3)
     attributes.mutable_stripes()->set_chunks_changed_at(state.get_clock());
-  for (const pb::SetClock& chunk_clock : request.chunk_clocks()) record_clock(state, chunk_clock);
+  for (const pb::SetClock& chunk_clock : request.chunk_clocks()) record_witnessed_clock(state, chunk_clock);
   if (request.closes_write()) SHOAL_TRY(close_write(state, attributes));
   const std::int64_t previous_time = attributes.modification_time();
   update_modification_time(state, attributes, state.get_clock());
@@ -234,7 +228,7 @@ Status write_chunk(SetState& state, const pb::WriteChunk& request, std::uint32_t
   const ChunkId chunk_id{request.inode_id(), request.chunk_index()};
   apply_truncations(state, chunk_id, chunk, request.stripes());
   if (state.command_version >= 3) chunk.set_written_at(state.get_clock());
-  record_clock(state, request.inode_clock());
+  record_witnessed_clock(state, request.inode_clock());
   const Status status =
       modify_chunk(state, chunk_id, chunk, request.offset(), payload_size, request.hole_length());
   put_record(state.store, make_chunk_key(request.inode_id(), request.chunk_index()), chunk);

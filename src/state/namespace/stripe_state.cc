@@ -189,6 +189,9 @@ Status reserve_chunks(SetState& state, const pb::ReserveChunks& request, pb::Out
   // A failed write may have changed some of its chunks.
   if (is_abandoning && state.command_version >= 2)
     update_modification_time(state, attributes, state.get_clock());
+  // The client reports the chunks that it has written as a short count.
+  if (!request.chunk_clocks().empty()) stripes.set_chunks_changed_at(state.get_clock());
+  for (const pb::SetClock& chunk_clock : request.chunk_clocks()) record_witnessed_clock(state, chunk_clock);
   // An appender must be the only writer in its epoch.
   if (is_abandoning ? request.previous_epoch() == stripes.data_epoch() : stripes.append_pending())
     SHOAL_TRY(truncate_stripes(state, attributes, attributes.size()));
@@ -261,6 +264,7 @@ Status finish_truncation(SetState& state, const pb::FinishTruncation& request) {
   if (!inode) return {};
   pb::StripeState& stripes = *inode->mutable_attributes()->mutable_stripes();
   if (state.command_version >= 3) stripes.set_chunks_changed_at(state.get_clock());
+  for (const pb::SetClock& chunk_clock : request.chunk_clocks()) record_witnessed_clock(state, chunk_clock);
   if (stripes.fence_epoch() <= request.data_epoch()) {
     stripes.clear_fence_epoch();
     stripes.clear_fence_bounds();

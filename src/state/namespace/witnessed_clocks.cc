@@ -1,6 +1,7 @@
 #include "state/namespace/witnessed_clocks.h"
 
 #include "state/namespace/records.h"
+#include "state/namespace/set_state.h"
 
 namespace shoal {
 namespace {
@@ -24,6 +25,21 @@ void WitnessedClocks::raise_clock(SetId set_id, Timestamp clock) {
   std::string key = make_prefix();
   append_big_endian(key, set_id);
   store_.put(key, encode_integer(stored_clock));
+}
+
+google::protobuf::RepeatedPtrField<pb::SetClock> WitnessedClocks::list_clocks() const {
+  google::protobuf::RepeatedPtrField<pb::SetClock> set_clocks;
+  for (const auto& [set_id, clock] : clocks_) {
+    pb::SetClock& set_clock = *set_clocks.Add();
+    set_clock.set_set_id(set_id);
+    set_clock.set_clock(clock);
+  }
+  return set_clocks;
+}
+
+void record_witnessed_clock(SetState& state, const pb::SetClock& reported) {
+  if (reported.set_id() != kNoSet && reported.set_id() != state.get_set_id())
+    state.witnessed_clocks.raise_clock(reported.set_id(), std::min(reported.clock(), state.get_clock()));
 }
 
 }  // namespace shoal

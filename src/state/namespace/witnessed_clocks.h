@@ -1,12 +1,16 @@
-// For each other set, its latest clock that a write to a large file has reported to this set. That set had
-// committed an entry with this timestamp, so a lower clock at an uncertain election proves a loss.
+// For each other set, its latest clock that a change of a large file has reported to this set, or to the
+// source of a move. That set had committed an entry with this timestamp, so a lower clock at an uncertain
+// election proves a loss.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include "proto/namespace.pb.h"
 #include "state/namespace/keys.h"
 
 namespace shoal {
+
+class SetState;
 
 class WitnessedClocks {
  public:
@@ -14,11 +18,14 @@ class WitnessedClocks {
 
   Status load();
   void raise_clock(SetId set_id, Timestamp clock);
-  [[nodiscard]] const absl::btree_map<SetId, Timestamp>& get_clocks() const { return clocks_; }
+  [[nodiscard]] google::protobuf::RepeatedPtrField<pb::SetClock> list_clocks() const;
 
  private:
   Store& store_;
   absl::btree_map<SetId, Timestamp> clocks_;
 };
+
+// Ignores the set's own clock. The command's clock must include `reported`.
+void record_witnessed_clock(SetState& state, const pb::SetClock& reported);
 
 }  // namespace shoal

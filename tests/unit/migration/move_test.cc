@@ -124,6 +124,19 @@ TEST(Move, DestinationKeepsTheLatestRevivalTimeOfIndirectSources) {
   }
 }
 
+TEST(Move, DestinationKeepsTheClocksThatTheSourceHasWitnessed) {
+  TestMove move;
+  move.source.apply(parse_command("raise_clock {}"));
+  const Timestamp clock = move.source.get_state().get_clock();
+  move.source.get_state().witnessed_clocks.raise_clock(3, clock);
+  move.begin();
+  move.finish();
+  const auto clocks = move.destination.get_state().witnessed_clocks.list_clocks();
+  ASSERT_EQ(clocks.size(), 1);
+  EXPECT_EQ(clocks[0].set_id(), 3);
+  EXPECT_EQ(clocks[0].clock(), clock);
+}
+
 TEST(Move, DestinationDiscardsWhatARevivedSourceHasLost) {
   TestMove move;
   TestSet lost_history(1);

@@ -60,6 +60,17 @@ TEST_F(StripeStateTest, EachFencedWriteLearnsTheSizeAtItsOwnFenceOnce) {
   EXPECT_EQ(reserve("purpose: PURPOSE_WRITE previous_epoch: 0").get_code(), ErrorCode::kIo);
 }
 
+TEST_F(StripeStateTest, AbandonedWriteRecordsTheClocksOfItsChunks) {
+  ASSERT_TRUE(reserve("purpose: PURPOSE_WRITE").get_status());
+  const Timestamp clock = set_.get_state().get_clock();
+  const std::string chunk_clocks = fmt::format("chunk_clocks {{ set_id: 2 clock: {} }}", clock);
+  ASSERT_TRUE(reserve("purpose: PURPOSE_ABANDON previous_epoch: 0 " + chunk_clocks).get_status());
+  const auto clocks = set_.get_state().witnessed_clocks.list_clocks();
+  ASSERT_THAT(clocks, SizeIs(1));
+  EXPECT_EQ(clocks[0].clock(), clock);
+  EXPECT_GT(get_stripes().chunks_changed_at(), clock);
+}
+
 TEST_F(StripeStateTest, DeadWritersLeaveBoundedState) {
   for (int count = 0; count < 1000; ++count) {
     ASSERT_TRUE(reserve("purpose: PURPOSE_WRITE").get_status());
