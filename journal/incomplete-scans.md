@@ -22,7 +22,7 @@ The design was at fault too: three replicas protected nothing, because the leade
 | `load_usage_table`, then the deletion of segments | The same | A lookup for each other file | `startup-with-omission` |
 | A rebuild or a replacement | Nothing: a copy's digest has no vote | Unchanged | `rebuild-with-omission` |
 | A rebuild while the third member is down | Two replicas confirm an absence, and a replacement spreads it to the third | `KeyChecksum` | `only-source-with-omission` |
-| A listing of a narrow directory | A program acts on the absence | `entry_count` | `narrow-listing-with-omission` |
+| A listing of a narrow directory | A program acts on the absence | `entry_count`. For several pages the client compares it, and the last page fails | `narrow-listing-with-omission`, `paged-listing-with-omission` |
 | `rmdir` of a narrow directory | Nothing: it reads `entry_count` | Unchanged | |
 | Other scans in `apply`: purges, discards, trims, block maps | One replica diverges, and is replaced | Unchanged | |
 | The leader's scans for garbage | Garbage stays longer | Unchanged | |
@@ -71,7 +71,7 @@ A mismatch fails the rebuild and stops no member. `move-after-rebuild-with-omiss
 
 ## What remains
 
-- The listing of a wide directory, or of several pages, has no count to compare with. It would need one for each directory and slot, at each pinned snapshot.
+- The listing of a wide directory has no count to compare with. It would need one for each directory and slot, at each pinned snapshot.
   Two other designs were rejected on paper. A follower's comparison adds a round trip to each page, and differs for a changing directory.
   A stored sum for each directory and 1/256 of its hashes adds a record to each batch, and makes a page scan two whole parts: 7,800 more keys for a million entries on a set.
 - An index of an earlier format gets the sum from the migration's scan, and later keys are unprotected until then.

@@ -83,8 +83,20 @@ A time for each set in the inode would mark fewer files after a loss, but would 
 | Remainder | Verdict |
 |---|---|
 | The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | Open: a [second reading](verdicts.md#second-readings) found that these histories permit an error. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects |
-| A dropped truncation of chunks, or the prefix of a short write | Open. Those requests carry no clock |
-| The set that had the clock was drained, or lost it too | Open for a drain: the record does not move. Two losses can leave no record |
+| A dropped truncation of chunks | Fixed: `FinishTruncation` carries the clocks of the chunks' sets. In `confirmation-drops-truncation`, 8 of 12 files that had been emptied and extended had their old content without a mark before |
+| The prefix of a short write | Fixed: its abandonment carries those clocks. `StripeStateTest` and the scenario `stalled-write-on-full-volume` each check one half. No test restores a disk |
+| The set that had the clock was drained, or lost it too | Fixed for a drain: every handoff merges the source's clocks into the destination's, which only a unit test checks. Two losses can leave no record, which is open like the first row |
+
+## A survivor from before the upgrade
+
+A chunk of an earlier release has no `written_at`. If a set was revived after the upgrade from a member that had missed overwrites before it, 7 of 8 files mixed two versions without a mark
+(`revival-after-upgrade-mixes-versions`).
+
+| Option | Result |
+|---|---|
+| Every undated chunk counts as later, at every revival | Rejected on paper: it would mark old files for good |
+| Such a survivor counts every change as later, like one that missed a move | Rejected on paper: it would also mark small files whose names are on other sets |
+| Each set records its first command of version 3, and undated chunks count only if the survivor had none | Chosen. A survivor with that command has all earlier ones. The cost is a mark on each large file of that set that has a chunk elsewhere, also an intact one |
 
 ## A block that an earlier release has emptied
 
@@ -122,8 +134,8 @@ A model that had written none of the code tested the consent for torn frames tog
 
 | Still open | Attempt, by reasoning |
 |---|---|
-| A set that was revived before 0.3.0 was drained | A check of all files at every upgrade would find the zeros. It would also stop every upgraded volume, and mark its old files with emptied blocks |
-| A lost overwrite under an earlier release | If the survivor has applied no command of version 3, every chunk without `written_at` could count as later. No record has that fact yet |
+| A set that was revived before 0.3.0 was drained | A check of all files at every upgrade would find the zeros. It would also stop every upgraded volume, and mark its old files with emptied blocks. An id counter above 2^32 would narrow that, but a set reaches it after 5 days of 10,000 creations a second |
+| An earlier release's revival lost an overwrite | Neither the chunks nor the inode have a time to compare, so every large file of that set would need a mark |
 
 | Changed test | Second reading |
 |---|---|

@@ -23,6 +23,7 @@ Kernel functions are those of Linux 6.12.124. [kernel-size.md](kernel-size.md) h
 | A SETATTR stalls likewise | None | No fix is possible | `fuse_do_setattr` calls `i_size_write` whatever the attribute version |
 | A mount is frozen with its watchdog | `frozen-mount-serves-old-pages` | No fix is possible | A load from a mapped page runs no code of the mount. A server cannot tell a frozen mount from a dead host, and must not wait for that |
 | A fenced mount serves its lost stores | `fenced-mount-serves-lost-stores` | Open | The page stays valid until its writeback is answered. An answer by the watchdog [lost direct reads into the page](fenced-stores.md), and was reverted. Failing the WRITE would lose the stores of a pause that no other client notices |
+| An outage ends the wait for another mount's size after 15 s | The scenario `outage-beside-deferred-watcher` | Fixed | Each request counts towards that timeout with at most 3 s. Subtracting the time before the answered attempt was rejected on paper: one attempt can wait 30 s in a paused leader |
 | The watchdog is late with many files or pages | None | Open | Not attempted |
 | `AT_STATX_DONT_SYNC` gives old times | None | No bug | The flag asks for the cached values |
 | It gives 2 PiB | `unsynced-statx-gives-unknown-size` | No fix is possible | It reports `i_size` without a request. `filemap_splice_read` reports the end of the file from the same field, which must therefore exceed every size that the file may have by now |
@@ -49,6 +50,20 @@ The argument assumes direct handles. With only cached ones, `mmap` and `write` r
 For a visible reader, the mount could wait until each runnable thread with a descriptor of the file has slept or used CPU time. That is a search of all descriptor tables for each append, and is not built.
 The same search is the only exact replacement of the eviction's timeout that was found. A pipe's reference looks like a reader's, so an error at that timeout would let any slow socket or any mapping fail another host's appends.
 `fuse_notify_store` cannot fill the padding first, because it raises the size before it copies.
+
+## A hidden writer and the last page
+
+This argument has had no second reading. It concerns the [regression below](#check-by-a-second-model). A caller outside the mount's PID namespace has written up to offset 200, and has its reply.
+Another client truncates the file to 100 bytes, the mount shrinks the kernel's size, and a page fault sends a READ of that page.
+
+| History | The right reply |
+|---|---|
+| A: that call has returned, and the next `write` holds the inode's lock and waits for the page in `fuse_direct_io`, before its WRITE | The padded page. Without a reply, neither thread continues |
+| B: the first call is preempted before `fuse_write_update_attr`, and holds that lock | None yet. It will raise the size to 200 without a request, and `sendfile` then gives the padding |
+
+The requests, the size that `statx` shows, the page's state and the inode's lock are equal, and `/proc` has neither thread. So the reply is an error in A, or risks zeros in B, as after the timeout of 100 ms in 0.3.0.
+The argument assumes that the truncation can commit meanwhile. Holding a page permit from before each such write until its proof would prevent that, but two such writers would then wait for each other's permits.
+Answering after 1 s and removing the page at once was rejected on paper: it would end the `SIGBUS`, but B could then give zeros without an error.
 
 ## Check by a second model
 

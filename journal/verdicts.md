@@ -15,7 +15,7 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Two former members confirm writes | Fixed | [recovery](verdicts-recovery.md) |
 | A disk zeroes its last log write | Fixed | [disks](verdicts-disks.md) |
 | Another program exhausts the ballast | Open | [space](verdicts-space.md) |
-| Locks and holes use up the reserve | Fixed | [space](verdicts-space.md) |
+| Locks and holes use up the reserve | Fixed. Open for completions, such as lock renewals, with which no test has exhausted a ballast | [space](verdicts-space.md) |
 | A revived source waits for its destination | A clear error on the running sets. The whole volume still waits for any missing set | [recovery](verdicts-recovery.md), and below |
 | A restore waits for a lost set | Fixed | [recovery](verdicts-recovery.md) |
 | A scan stalls after removals | Open, as a delay | [moves](verdicts-moves.md) |
@@ -25,14 +25,14 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | A leader's state differs | Fixed, also for written content. Open for memory without a checksum | [disks](verdicts-disks.md), and below |
 | A client accepts a revoked server | No fix. Fixed for its forged revocations. Open if the client cannot verify its revocation, and for an authority that was replaced without `renew` | [credentials](verdicts-credentials.md) |
 | *New:* two damaged last log writes | Fixed | [disks](verdicts-disks.md), and below |
-| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Fixed for a dropped overwrite of a large file. Open if its own set dropped only its end, and for a truncation, a short write and a drained witness | [recovery](verdicts-recovery.md#confirmations) |
+| *New:* a confirmation drops half of a rename or a move | Fixed, but not tested for an incoming move. Fixed for a dropped overwrite, truncation or short write of a large file, also with a drained witness. Open if its own set dropped only the end of a write, for an earlier release's write, and if the witness has lost its record too | [recovery](verdicts-recovery.md#confirmations) |
 | *New:* ext4 without a journal | Fixed, also below overlayfs | [unjournaled-ext4.md](unjournaled-ext4.md) |
-| *New:* a lost change involved no other set | No fix. Open for a chunk that an earlier release wrote | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
+| *New:* a lost change involved no other set | No fix. A clear error for a chunk that an earlier release wrote. Open if that release also ran the revival | [recovery](verdicts-recovery.md), [recovery-job.md](recovery-job.md#not-done) |
 | *New:* three former members confirm writes | Fixed once another set has answered. No fix before that | [recovery](verdicts-recovery.md) |
 | *New:* a degraded set without a witness stops | No fix | [recovery](verdicts-recovery.md#a-degraded-set-without-a-witness), and below |
 | *New:* a move copies a scan's omission | Fixed. Open for a move that 0.3.0 has handed off | [incomplete-scans.md](incomplete-scans.md), [moves](verdicts-moves.md) |
 | *New:* a rebuild copies a scan's omission | Fixed, also for an outdated value. Open during the migration of an earlier format | [moves](verdicts-moves.md) |
-| *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories of one page. Otherwise open | [moves](verdicts-moves.md) |
+| *New:* a scan's omission shortens a listing | Fixed for the known fault, and for narrow directories. Open for wide ones, with no known trigger but a flipped bit in memory | [moves](verdicts-moves.md) |
 
 ## Mount
 
@@ -61,6 +61,8 @@ Models wrote and checked the verdicts. "Fixed" includes a clear error, and "no f
 | Read-ahead keeps a closed file's lock | Fixed. Open for a single page of an untraceable thread that sleeps or is in another PID namespace | [calls](verdicts-calls.md) |
 | `AT_STATX_DONT_SYNC` | No bug for the times. No fix for the size | [size](verdicts-size.md) |
 | A running program is overwritten | A clear error. No fix for the missing `ETXTBSY` while its mount is cut off. Open for the new bytes that it then runs, and beside a writable mapping | [running-programs.md](running-programs.md) |
+| *New:* a hidden writer blocks the last page beside a truncation | A clear error, where 0.3.0 was usually right. No right answer is possible with direct handles, by an argument that has had no second reading | [size](verdicts-size.md#a-hidden-writer-and-the-last-page) |
+| *New:* an outage ends the wait for another mount's size | Fixed for up to four outages in one wait. Otherwise a clear error | [size](verdicts-size.md) |
 | *New:* `inotify` reports an internal `open` | Fixed for a watch of the root. Open for one of the file, or with a locked root | [size](verdicts-size.md) |
 | *New:* permissions of an untraceable caller | No bug for `access` and a sticky directory. A clear error for `fchmod`. Fixed in part for `chown`. Otherwise open | [names](verdicts-names.md) |
 
