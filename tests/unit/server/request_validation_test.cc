@@ -147,7 +147,7 @@ TEST(RequestValidation, RandomRequestSequencesDoNotAbortTheSet) {
   constexpr std::size_t kSequenceCount = 500;
   std::size_t mutation_count = 0;
   for (std::size_t seed = 0; seed < kSequenceCount; ++seed) {
-    std::string input(8 * kKiB, '\0');
+    std::string input(12 * kKiB, '\0');
     std::ranges::generate(input, std::mt19937(seed));
     mutation_count += run_request_sequence(input);
   }
