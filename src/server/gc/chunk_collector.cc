@@ -30,7 +30,10 @@ IntervalSet get_outdated_chunks(const pb::StripeState& stripes) {
 
 Task<Status> collect_clocks(Task<Result<std::vector<SetReply>>> call, ChunkClocks& clocks) {
   SHOAL_CO_ASSIGN(const std::vector<SetReply> replies, co_await call);
-  for (const SetReply& reply : replies) record_chunk_clock(clocks, reply);
+  for (const SetReply& reply : replies) {
+    // The recovery would take a clock from after an uncertain election for the proof of a loss.
+    if (!reply.response.description().identity().has_uncertain_after()) record_chunk_clock(clocks, reply);
+  }
   co_return {};
 }
 

@@ -28,6 +28,10 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await serve_proposal(leader, call));
   leader.chunk_collector.record_chunk_changes(call.request);
+  // Unlike a write, a trim is also served between an uncertain election and the end of its recovery.
+  if (const pb::SetIdentity& identity = leader.context.state.get_identity(); identity.has_uncertain_after())
+    call.reply.response.mutable_description()->mutable_identity()->set_uncertain_after(
+        identity.uncertain_after());
   co_return {};
 }
 
