@@ -200,7 +200,7 @@ dropped a directory that another client removed. The first tests passed without 
 
 | Case | Possible remedy, not built |
 |---|---|
-| A fenced mount's modified pages, and the [watchdog's threads](../docs/page-cache.md#watches) | `invalidate_inode_pages2_range` keeps a page valid until its WRITE is answered, and `filemap_get_pages` takes no lock for it. The watchdog could fail those WRITEs after about 10 s. It cannot know whether the mount is fenced, so every such outage would discard stores that are now saved. Acknowledging them would let `sync_file_range` report lost stores as written |
+| A fenced mount's modified pages, and the [watchdog's threads](specifications/page-cache.md#watches) | `invalidate_inode_pages2_range` keeps a page valid until its WRITE is answered, and `filemap_get_pages` takes no lock for it. The watchdog could fail those WRITEs after about 10 s. It cannot know whether the mount is fenced, so every such outage would discard stores that are now saved. Acknowledging them would let `sync_file_range` report lost stores as written |
 | A lookup of an old name detaches a mount that a visible process has left in a namespace without one | `EINTR` for every moved directory. See [directory-moves.md](directory-moves.md#mounts-of-invisible-processes) |
 | `syncfs` after an `open` whose arming has timed out | Delay page faults until the barrier is armed. The holder of the root's lock can wait for that page |
 | [Two late replies with a size](size-lowering.md#what-still-depends-on-time) | Withhold the acknowledgement, and keep the reply history in the node |

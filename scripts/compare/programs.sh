@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2154
-# The group "programs": times the programs of programs/run.sh as an ordinary user (docs/benchmarking.md).
+# The group "programs": times the programs of programs/run.sh as an ordinary user (journal/specifications/benchmarking.md).
 
 # The inputs are directories in it, so their files are at depth 7 or more.
 readonly PROJECT_PATH=labs/genomics/users/analyst/projects/study

@@ -1,5 +1,5 @@
 // The serving side of admission: one budget for the file content of all accepted connections. Performs no
-// I/O. docs/admission.md has the protocol and the bound on memory.
+// I/O. journal/specifications/admission.md has the protocol and the bound on memory.
 //
 // A request holds budget from its grant until its reply, and a reply from before it is read until the caller
 // confirms its arrival. Silent connections are polled before they get budget, and a connection that holds

@@ -1,5 +1,6 @@
-// The messages with which a caller and a server agree on when file content is sent. docs/admission.md has the
-// protocol. It requires a connection that delivers signals once and in order, or fails.
+// The messages with which a caller and a server agree on when file content is sent.
+// journal/specifications/admission.md has the protocol. It requires a connection that delivers signals once
+// and in order, or fails.
 #pragma once
 
 #include <cstdint>

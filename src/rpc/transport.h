@@ -91,7 +91,7 @@ class Transport {
   // set `reply` earlier to abandon the call. Timeouts may fire up to 50 ms late. On kBulk and kStream they
   // fire up to a minute late while messages are being transferred, because a repeated call would add to the
   // load of a saturated link. A call to Service::kSet does not time out while the server has it queued for
-  // admission (docs/admission.md).
+  // admission (journal/specifications/admission.md).
   virtual void start_call(const Address& address, Channel channel, Service service, Message request,
                           Duration timeout, Promise<Result<Message>> reply) = 0;
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# The everyday programs of scripts/compare.sh (docs/benchmarking.md). Usage, in the directory under test:
+# The everyday programs of scripts/compare.sh (journal/specifications/benchmarking.md). Usage, in the directory under test:
 #   run.sh list                  Prints the names of the programs.
 #   run.sh prepare PROGRAM...    Copies their inputs from INPUT_DIRECTORY, which create-inputs.sh fills.
 #   run.sh run PROGRAM           The timed part.

@@ -1,5 +1,5 @@
 // One member of the configuration store. Its leader answers Service::kConfig and runs the controller.
-// docs/configuration-store.md describes it.
+// docs/replication.md describes it.
 // Lifetime: it may be destroyed at any moment, which is equivalent to a crash of the process.
 #pragma once
 

@@ -1,4 +1,5 @@
-// Lets the kernel use the dentries of frequently walked directories without a LOOKUP (docs/caching.md).
+// Lets the kernel use the dentries of frequently walked directories without a LOOKUP
+// (journal/specifications/caching.md).
 //
 // The kernel checks a directory's permissions before it uses any dentry in it, and that check sends a
 // GETATTR. It starts a timeout when the caller resumes, which can be arbitrarily late. So only the LOOKUP of

@@ -1,4 +1,5 @@
-// The result of a run, and its text and JSON forms. docs/benchmarking.md defines the fields.
+// The result of a run, and its text and JSON forms. journal/specifications/benchmarking.md defines the
+// fields.
 #pragma once
 
 #include <optional>

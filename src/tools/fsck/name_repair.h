@@ -1,4 +1,5 @@
-// Repairs the names that a revival has separated from their inodes. docs/recovery.md lists the repairs.
+// Repairs the names that a revival has separated from their inodes. journal/specifications/recovery.md lists
+// the repairs.
 #pragma once
 
 #include "routing/repair_request.h"

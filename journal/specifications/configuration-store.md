@@ -1,4 +1,6 @@
-# Configuration store
+# Configuration store: specification
+
+The rules and limits of release 0.4.0, case by case. [The manual](../../docs/replication.md) has the overview.
 
 Three or five `shoal config-server` processes form one Raft group. It holds the cluster's membership and the
 versioned volume layout, and nothing per file or directory. Its leader runs the controller. Clients never
@@ -14,7 +16,7 @@ recording of moves wait for it.
 | Layout | The owner and epoch of each slot interval, and the addresses of each set |
 | Move | Epoch, slots, source and destination. A set is the source of at most one |
 | Volume | Random id, volume options, rebalance pause and rate limit |
-| High-water marks | A lower bound on what each member's disk holds, logged every 10 s; see [replication](replication.md) |
+| High-water marks | A lower bound on what each member's disk holds, logged every 10 s; see [replication](../../docs/replication.md) |
 
 Every change is one compare-and-swap on the configuration version, checked when its log entry is applied. A
 request with `expected_version` fails if the version differs, so exactly one of several concurrent requests
@@ -43,7 +45,7 @@ server's heartbeat connection. The server keeps the layout and its assignment in
 ## Members of the store
 
 The store's own members are recorded in its Raft log, not in the configuration or in a backup.
-[Three commands](administration.md#add-remove-or-move-configuration-servers) change them, in the same
+[Three commands](../../docs/administration.md#add-remove-or-move-configuration-servers) change them, in the same
 [steps](replication.md#identity-and-membership) as a set's. A removed server erases its replica, names the last members to any
 node that asks, and can be added again. No new store forms with it until its data directory is emptied. A server that was down
 at its removal keeps its data until it reaches a member that it knows.
@@ -71,7 +73,7 @@ not with both. It prefers the store that has its volume to any other. The admini
 | A member is silent for `replacement_delay`, and its set's leader does not hear it either | Replaces it with a spare |
 | A member lacks committed entries and stores nothing for `replacement_delay`, as with a hung disk or a failed link to its leader | Replaces it with a spare. The time counts from its last restart, or the set's last change of leader |
 | A member returns with an empty disk | Replaces it at once, by preference with the same server |
-| A set has no leader | Nothing: its members may return, and nothing else has its data. Only an administrator [revives it](recovery.md#revive-a-set-that-has-lost-two-disks) |
+| A set has no leader | Nothing: its members may return, and nothing else has its data. Only an administrator [revives it](../../docs/recovery.md#revive-a-set-that-has-lost-two-disks) |
 | A set is rebuilding a member | Pauses the moves from and to that set |
 | A draining set has no slots | Asks the set to confirm that, or all other sets if it has no leader, then removes it. Its servers become spares |
 
@@ -154,7 +156,7 @@ If all its disks are put back from snapshots, the store can elect a leader that 
 - another *instance id* for a set. That id is derived from the set's initial disks.
 
 The store then changes nothing and sends no assignments, so no server is replaced or erased. Clients keep working. `shoal status` is
-`degraded` and names the server. [Restore the store](recovery.md#back-up-and-restore-the-configuration-store); a backup taken in this state is enough.
+`degraded` and names the server. [Restore the store](../../docs/recovery.md#back-up-and-restore-the-configuration-store); a backup taken in this state is enough.
 
 ## Backup and restore
 
@@ -167,7 +169,7 @@ without a volume. An old backup is enough, because each set's own log is the aut
 3. It chooses a version in the next multiple of 2^32 above every version and epoch that it has seen, so none is reused.
    Every set logs that it refuses move orders of earlier versions.
 4. It asks every set what it owns and which move it is running, and commits the result. Running moves, replacements of
-   members and revivals stay in force. A move that had not started is planned again. If a set is fenced or newly revived, a [recovery](recovery.md#recovery) starts.
+   members and revivals stay in force. A move that had not started is planned again. If a set is fenced or newly revived, a [recovery](../../docs/recovery.md#recovery) starts.
 
 Step 3 waits until every set has a leader. Meanwhile the store tells the members each other's present addresses, and accepts
 `revive-set`, the addition of spares, and `drain-set` of a set without slots and without a leader. Restore only once the former store has stopped for good. Spares added

@@ -1,4 +1,6 @@
-# Admission
+# Admission: specification
+
+The rules and limits of release 0.4.0, case by case. [The manual](../../docs/wire-protocol.md) has the overview.
 
 A server admits file content before it is sent or read from the disk. In a burst, writes wait in their clients, and reads wait
 as small requests in the server. Applications see a delay. `request_timeout` still limits each operation.
@@ -46,7 +48,7 @@ The kernel also needs a few KiB for each socket.
 
 ## Protocol
 
-Signals travel in [frames](wire-protocol.md#frames) of kind 6. The body has a kind (1 byte), a flag for class 1 (1 byte), a size
+Signals travel in [frames](../../docs/wire-protocol.md#frames) of kind 6. The body has a kind (1 byte), a flag for class 1 (1 byte), a size
 (4 bytes) and a window size (4 bytes).
 
 | Kind | Signal | Sent by | Meaning |

@@ -1,0 +1,230 @@
+# Caching: specification
+
+The rules and limits of release 0.4.0, case by case. [The manual](../../docs/caching.md) has the overview.
+
+A client answers from a cache only under a lease. The log names the holders, so a new leader or owner recalls a lease as its predecessor would.
+
+| Lease | Covers | Asked for | Term | Another client's change |
+|---|---|---|---|---|
+| Read | A directory's name or permissions; all its attributes, if it is wide or was unchanged for 1 s | From the second use within 2 s | 0.58 s | Recalls it first |
+| Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | 0.58 s | Recalls it first |
+| [Watch](page-cache.md#watches) | An open file's pages and size in the kernel | At `open` | 2.4 s | Returns once the holder has applied it |
+| Write | Buffered writes of a file's only watcher | With a create or write | The watch's | Recalls it first, as does a read, `stat` or `open` |
+
+[Short leases](#short-leases) are not logged, and end before another member can lead. Popular records are leased through [proxies](#lease-proxies).
+
+A client counts a term from when it sent the request, and a server waits 1.2 terms. One request renews all read leases of a set, while they are in use.
+One [heartbeat](#heartbeats) a second renews all watches. `src/protocol/lease_terms.h` has the durations and their relations.
+
+A record whose lease was just recalled is not leased again for 1 s. A set gives read leases on at most 65,536 records, each to at most 64 clients.
+
+A mount's kernel caches [directory names](#names-and-attributes-in-the-kernel) and [pages](../../docs/page-cache.md) under the same leases.
+
+## Failures
+
+| Event | Cost |
+|---|---|
+| A holder dies or is cut off | A conflicting call waits at most 1.2 terms. The holder stops answering from its cache before that |
+| The holder of a write lease is silent | A conflicting call waits 12 s. The lease is then revoked, and the holder's buffered writes fail with `EIO`. Without a conflict it lasts 5 minutes |
+| Planned stop, [handover](replication.md#handover-and-placement) or slot handoff | A change recalls the holders that the log names. It waits 1.2 terms from the takeover only for one that does not answer, or has ended within the last 15 s |
+| Failover | The same. A write or truncation also waits until 0.96 s after the election, because a watch is unlogged for its first 0.2 s. That excludes a file created since, and one that a mount has created or written and still has open |
+
+A holder tells every member of a set which connection is its own, every 10 s while it renews leases there. A successor without that reaches it at its next request.
+
+## Server requests of a mount
+
+The kernel adds lookups and permission checks to every system call. A mount answers most of them without a server.
+
+| For each file | Requests | Of which changes |
+|---|--:|--:|
+| Create, `write`, `fsync`, `close`, `rename` | 3.4 | 3 |
+| `rsync -a`, as root | 6.9 | 6 |
+| `tar x`, as root | 4.5 | 4 |
+| `cp -a` | 3.9 | 3 |
+| `git checkout` | 3.1 | 2 |
+| `chmod -R` | 2.8 | 1 |
+| `rm -rf` | 1.4 | 1 |
+
+These are differences of `shoal counters` for 200 to 500 small files in narrow directories at least six levels deep, on 9 to 12 local servers. They omit the reads of a source on the mount.
+A publish in a wide directory needs one more request, for the lookup of its temporary name. It needs four more if that
+name has no [common pattern](architecture.md#placement), since its rename then spans two sets.
+
+A mount without open files, locks, working directories or mounts below it sends nothing.
+
+### Short leases
+
+A short lease has one holder, is never renewed and costs no log entry. It lasts 30 to 130 ms, and ends before another member of
+its set can lead.
+
+| Request | Its reply leases |
+|---|---|
+| Lookup or creation of a file | The name and the attributes. The file must have one link, at most 1 MiB, and its inode on the entry's set |
+| Lookup or creation of `NAME.tmp` and the like | Also the fact that `NAME` is missing |
+| A [prefetch](#names-of-waiting-threads) | The same, or the fact that the name is missing |
+| Lookup of a directory that is not leased through proxies | The name |
+| Read of the attributes or permissions of such a directory, if it is narrow and quiet | Its attributes and all its entries, until a read lease is logged |
+| `mkdir`, or a directory's rename on one set | The new name |
+| Change of a narrow directory, or a read of its attributes within 1 s of one | Its attributes and all its entries |
+
+The holder's own changes need no recall. Concurrent changes of one record get no lease on it.
+
+| Event | Cost |
+|---|---|
+| Another client changes the record | One round trip to the holder. The record gets no short lease for 1 s |
+| That holder is dead or cut off | The change waits at most 156 ms |
+| Failover | None |
+| Planned stop, slot handoff or widening | One round trip to the holders |
+
+### Missing names and listings
+
+A directory is quiet after 1 s without a change. For a wide one, only the share of the name's set counts.
+
+| Directory | Missing names | Listing |
+|---|---|---|
+| Narrow, with all attributes leased | From its cached listing. The client fetches that after two misses, and one more for each 128 entries | Cached, up to 4,096 entries. A popular one comes through a proxy |
+| Any quiet one | A name that is looked up often, or by many clients, is leased as a file's name is | A wide one is not cached |
+
+Creating a leased name recalls its lease first. A create that fails with `EEXIST` does not recall the name.
+A client keeps about 131,000 entries of listings.
+
+### Permission checks of a wide directory
+
+The kernel sends the same request for `stat` and for a permission check. Reading the times of a busy wide directory
+[polls the sets](architecture.md#directories), so the mount reads the caller's system call from `/proc`. It answers `open`,
+`rename`, `mkdir` and the like from the lease on the directory's permissions. It reads the home's approximate times in these cases:
+
+- The call is a `stat`, also of a path that only passes through the directory.
+- The directory gets 256 checks a second on this mount. They then share one read for 450 ms.
+
+If the directory may be the target of a `stat`, the mount then needs its [exact times](architecture.md#times-of-a-wide-directory).
+For these callers every permission check may be a `stat`, so each path waits for a poll of every set while other clients change the directory, or their own mount has a change in progress:
+
+- A caller that the mount [may not trace](../../docs/mount.md#permission-to-trace), as one outside its PID namespace. Mount as root on the host to avoid that.
+- A 32-bit call, or one through `io_uring`.
+- A `stat` whose target is on another file system, such as overlayfs.
+
+### Names of waiting threads
+
+The kernel looks up the names of a create or a rename under the directory's lock. While one thread changes a wide directory, the mount reads
+the paths of the threads that wait for its lock, and fetches short leases on their last names. Those lookups then need no request under the lock.
+This applies to a caller that the mount may trace, and to a path that contains the directory's name.
+
+### Open directories and untraceable callers
+
+A permission check of an open directory may be an `fchdir`. If the mount may not trace the caller, it therefore verifies the directory's whole path.
+That adds requests for the directories of the path that are changing.
+
+## Directory walks
+
+`ls -l`, `du`, `find`, `tar`, `grep -r`, `cp -a`, `rm -r` and `chmod -R` list a directory and then use its entries one after the other. A mount
+detects lookups in the order of the listing, of the inode numbers or of the names' bytes, and fetches the next entries in batches of up to 1,024.
+It also fetches a whole unchanged narrow directory of up to 1,024 entries after a few lookups in any order, as those of `git status`.
+That needs no option. [`shoal cp`, `rm` and `du`](../../docs/tree-commands.md) are faster still.
+
+A batch has entries, attributes, extended attributes and link targets, all under [short leases](#short-leases). So a walk sees each change that was acknowledged before its call.
+The mount keeps 16 bytes and the name for each of a listed directory's last 131,072 entries, for up to 15 s. If a program reads a larger directory whole before its first lookup,
+the mount lists it again, and keeps up to 4 million entries.
+
+These are not prefetched, and cost one or two requests each:
+
+- Files with several links, files that are being written, and inodes with over 1 KiB of ACLs and extended attributes.
+- Entries that another mount has used in the last 156 ms.
+- Entries of a wide or large directory that was not listed, or that are visited in another order, such as that of a locale.
+- The content of a file.
+- Subdirectories that a program enters only after it has looked up all their siblings, as `ls -lR` does. Their files are prefetched.
+
+## Lease proxies
+
+A set does not serve every client that uses its popular records. It leases them to the leaders of the sets, which act as
+*proxies*. Each client gets its leases on such records from one proxy, and renews all of them with one request.
+
+```
+ owner ── one lease for each set, 4 s or more ──▶ proxy ── one lease for each client ──▶ client
+```
+
+A client's term is 0.58 s for names and for a directory's times and listing, and 1.25 s for files and a directory's permissions.
+
+A shared path costs a client one request after a pause of any length, and 2 to 3 renewals a second while it is in use. An idle client sends none.
+If its proxy does not know the path either, each component costs one or two.
+
+A directory's records become *shared*, and are leased through proxies, once they have had 4 distinct readers, or one client reads them again after 2 s.
+A file's name and attributes do once their reader has changed 8 times, and with them up to 1 MiB of content. A record stays shared until it changes.
+A client's proxy is the owner of a slot that its id selects, so growth changes it only for the clients whose slot moves.
+
+### Changes and failures
+
+Before a change, the owner recalls the record from the proxies that hold it. Each recalls it from its clients, and then
+acknowledges. An idle client is not waited for: the reply to its next renewal carries the recall.
+A proxy logs its clients, so the first lease after a pause of 5 to 10 s waits for a commit.
+
+The *proxy term* is 3 s and a renewal period. That is 1 s for up to 32 sets, and doubles with their number, so the term is 11 s for 129 to 256 sets.
+A proxy renews at each owner 3 s before the term ends, also while the volume is idle. A leader thus gets at most 32 renewals a second.
+
+| Event | Changes to shared records | Reads |
+|---|---|---|
+| A client dies, is cut off or is unmounted. A library client that disconnects causes no delay | Those that it holds wait up to 1.2 client terms: 0.7 or 1.5 s. A rename of a directory that it uses waits [1 s more](posix.md#moved-directories) | |
+| A proxy's leader fails or stops | The successor passes recalls to all logged clients. If one is silent, changes wait until 0.7 or 1.5 s after the takeover | Clients read their paths again. After 0.25 s without a leader they ask the owner, and use another proxy for 30 s |
+| An owner's leader fails, or its slot moves | No wait for a term: the successor recalls from every set | Clients read these records again from their proxies |
+| A whole set is down, or cut off from an owner | Those that it holds wait up to 1.2 proxy terms after its last renewal: 4.8 s with 32 sets, and 13.2 s with 256. After a change of leader or an acquisition of slots, that time counts from then. A change that was waiting waits only for the rest, and up to 0.25 s more | As for a failed leader |
+
+If a proxy answers probes but has not answered a read after 0.25 s, the client pings the owner, with one ping in flight for all such reads.
+It reads at the owner only two round trips after the answer, or after 10 s, so a slow owner does not get every client's reads.
+
+A client also holds the records that its proxy sent ahead, below a directory that it looked up.
+
+An unlinked file that was shared is freed only after its whole [grace period](space.md#when-space-returns), since its set does not know who opened it.
+
+### Heartbeats
+
+A mount with open files on several sets renews all their [watches](page-cache.md#watches) and handles with one *heartbeat* a second to its proxy.
+The proxy combines its mounts' heartbeats into one request a second for each set. If a set is silent for 0.1 s, the mounts repeat that renewal through the proxy.
+A mount renews directly if it has no answer after 0.5 s, its proxy is silent for 0.3 s or finds the set unreachable, or the set refuses the relayed renewal.
+Locks, page leases and read leases have their own renewals.
+
+### Limits of proxies
+
+| Limit | Beyond it |
+|---|---|
+| 32,768 shared records on a set | The set recalls those that it granted longest ago, 256 every 5 s. Meanwhile it leases further records directly |
+| 64 MiB of cache in a proxy, and 32 MiB in a client. A record counts as 1 KiB and its content | The least recently used leases end |
+| 131,072 records or 1,048,576 leases that one leader has granted as a proxy, and as many as an owner | It recalls those that it granted longest ago |
+| 128 recalls that a client has missed | The client loses all leases of that proxy |
+| 32,768 clients of one proxy | The longest idle lose their leases |
+
+An owner serves each shared record once to each set. A file of over 1 MiB always comes from the sets that store it. So does a read of less than 1/16 of a file of over 256 KiB.
+
+## Names and attributes in the kernel
+
+The kernel asks the mount for the names and attributes of files, and for missing names, each time. The mount answers from its leases where it can.
+File content has [its own rules](../../docs/page-cache.md).
+
+| Kernel requests for a directory in a path | Its owner | Another user |
+|---|--:|--:|
+| Seldom used | 2 | 3 |
+| Frequently used | 1 | 2 |
+| Frequently used, with `directory_cache` | 0 | 0 |
+
+From Linux 6.6, a leased directory that 16 walks have passed within 0.4 s gets an entry timeout of up to 0.4 s. Directories of one path add up their walks.
+The kernel checks the parent's permissions before it
+uses that entry. The mount answers the check only after it has verified the entry's lease or ended its timeout, so a name is never stale, even on a frozen mount.
+
+No entry is cached under root squash, while the mount [moves a directory](posix.md#moved-directories), or in a directory that a caller outside the mount's pid
+namespace has used. The mount process must be able to search the path. A directory has at most 64 cached entries, and gets no new one for 5 s after the mount
+has renamed a subdirectory.
+
+### Renames that race
+
+The kernel reports success for a `rename`, without a request, if both names lead to one inode. That also happens when another client makes the
+same rename between the kernel's two lookups. The mount then gives the destination a separate kernel inode, so the servers decide, and one caller wins.
+
+Callers outside the mount's pid namespace have no thread id. When one finds a file under a new name, the mount first takes that directory's lock,
+to rule out a rename in progress.
+
+### Limits of cached names
+
+| Case | Behaviour |
+|---|---|
+| A caller outside the mount's pid namespace finds a file that another client has renamed, while a change holds the directory's lock or the mount's root has no path | The kernel repeats the call. An `O_PATH` descriptor from that lookup gives `ESTALE`, and so can `inotify_add_watch` and a path with two such components |
+| A cached directory is renamed or removed, or its permissions change, while another local call holds its parent's lock | That call waits up to 0.4 s. Entries in the parent are then not cached for 5 s |
+| Two clients make the same rename with `RENAME_NOREPLACE` | The loser gets `ENOENT` or `EEXIST` |
+| A lookup of a name overlaps an `open` that creates it | `/proc/PID/fd` can show the file as deleted. That is rare if the mount may trace its callers |
