@@ -93,7 +93,8 @@ Task<> ReadBufferWaiter::check_buffer(DirectReader reader, PageRange pages,
   };
   const int result = co_await file_.kernel.call_as_application(search_mappings);
   check->is_in_pages = result != 0;
-  if (result != 0 && check->blocked_fills) report_lost_read(reader);
+  // If the read has ended, the search may have found neither its thread nor its iovec array.
+  if (check->blocked_fills && (result != 0 || !is_read_in_progress(reader))) report_lost_read(reader);
 }
 
 void ReadBufferWaiter::report_lost_read(const DirectReader& reader) {

@@ -53,6 +53,8 @@ def read_during_removal(mounts, name, resume_delay=None, is_private=False):
         mmap.mmap(os.open(holder.path + name, os.O_RDWR), 3)
     elif not IS_CONTROL:
         read_file(other.path + name)
+    if is_private:
+        load_buffer(mapping)  # Waits for the mount's check of the buffer, which fails the page if the read has ended.
     os.kill(source.process_id, signal.SIGCONT)
     thread.join()
     return load_buffer(mapping)
