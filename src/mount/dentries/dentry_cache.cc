@@ -279,16 +279,25 @@ bool DentryCache::are_entries_covered(NodeId directory) const {
          std::ranges::none_of(fills_, [&](const auto& item) { return item.second.parent == directory; });
 }
 
-bool DentryCache::is_path_leased(NodeId node_id) const {
-  const MonotonicTime now = loop_.now();
-  while (node_id != kRootNodeId) {
-    const auto entries = entries_by_node_.find(node_id);
-    if (entries == entries_by_node_.end()) return false;
+NodeId DentryCache::find_leased_parent(NodeId node_id, MonotonicTime now) {
+  if (const auto entries = entries_by_node_.find(node_id); entries != entries_by_node_.end()) {
     const Entry& entry = *entries->second.back();
-    if (now >= entry.lease.entry.get_expiry_time()) return false;
-    node_id = entry.location.parent;
+    if (now < entry.lease.entry.get_expiry_time()) return entry.location.parent;
   }
-  return true;
+  LeasedLocation& leased = leased_locations_[node_id];
+  if (now >= leased.lease.get_expiry_time() || nodes_.find_directory(leased.location) != node_id) {
+    leased.location = nodes_.get_location(node_id);
+    leased.lease = nodes_.find_directory(leased.location) == node_id ? find_lease(leased.location, node_id)
+                                                                     : NameLease();
+  }
+  return now < leased.lease.get_expiry_time() ? leased.location.parent : 0;
+}
+
+// Names that are leased at one time form no cycle.
+bool DentryCache::is_path_leased(NodeId node_id) {
+  const MonotonicTime now = loop_.now();
+  while (node_id != kRootNodeId && node_id != 0) node_id = find_leased_parent(node_id, now);
+  return node_id == kRootNodeId;
 }
 
 bool DentryCache::has_other_entry(const NodeLocation& location, NodeId node_id) const {

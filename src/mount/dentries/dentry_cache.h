@@ -55,7 +55,7 @@ class DentryCache {
   // True if each timeout in `directory` ends before its leases, and so needs no GETATTR until a recall.
   [[nodiscard]] bool are_entries_covered(NodeId directory) const;
   // True if leases prove the names of the directory and all its ancestors.
-  [[nodiscard]] bool is_path_leased(NodeId node_id) const;
+  [[nodiscard]] bool is_path_leased(NodeId node_id);
   // True if a system call that is still running may have used the node's dentry without a LOOKUP.
   [[nodiscard]] bool has_entry(NodeId node_id) const { return entries_by_node_.contains(node_id); }
   [[nodiscard]] bool has_entries() const { return !entries_by_node_.empty(); }
@@ -112,8 +112,15 @@ class DentryCache {
     MonotonicTime next_fill_time;
   };
 
+  struct LeasedLocation {
+    NodeLocation location;
+    NameLease lease;
+  };
+
   [[nodiscard]] bool may_be_cached(const Entry& entry) const;
   [[nodiscard]] NameLease find_lease(const NodeLocation& location, NodeId node_id) const;
+  // Returns 0 unless a lease proves the directory's name and parent.
+  NodeId find_leased_parent(NodeId node_id, MonotonicTime now);
   bool can_cache(NodeId node_id);
   // Returns the entry timeout that the leases permit now.
   [[nodiscard]] Duration compute_timeout(NodeId node_id) const;
@@ -140,6 +147,8 @@ class DentryCache {
   absl::flat_hash_map<NodeId, std::vector<std::shared_ptr<TrackedReply>>> moving_replies_;
   absl::flat_hash_map<NodeId, Fill> fills_;
   GenerationCache<NodeId, Usage> usage_{1024};
+  // Of directories without an entry, such as the ancestors of a working directory.
+  GenerationCache<NodeId, LeasedLocation> leased_locations_{1024};
   GenerationCache<NodeId, MonotonicTime> cooldown_end_times_{256};  // By parent.
   Notifier changed_{loop_};                                         // A fill or a notification has ended.
   TaskScope tasks_;
