@@ -42,12 +42,17 @@ ApplicationThreads& get_application_threads() {
 
 // The body is followed by `content`. Its address can be null, which a sanitizer's writev would refuse.
 template <typename Body>
-int write_notification(int device, fuse_notify_code code, Body body, iovec content = {}) {
-  flush_queued_replies();
+int write_message(int device, fuse_notify_code code, Body body, iovec content = {}) {
   fuse_out_header header = {.error = code};
   header.len = sizeof(header) + sizeof(body) + content.iov_len;
   const std::array<iovec, 3> parts{{{&header, sizeof(header)}, {&body, sizeof(body)}, content}};
   return ::syscall(SYS_writev, device, parts.data(), parts.size()) < 0 ? errno : 0;
+}
+
+template <typename Body>
+int write_notification(int device, fuse_notify_code code, Body body, iovec content = {}) {
+  flush_queued_replies();
+  return write_message(device, code, body, content);
 }
 
 std::function<int()> make_invalidation(int device, std::uint64_t node_id,
@@ -231,7 +236,12 @@ Task<> KernelCaller::unhash_entry(std::uint64_t directory_id, std::string name) 
 }
 
 void KernelCaller::invalidate_attributes(std::uint64_t node_id) const {
-  write_notification(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
+  flush_queued_replies();
+  prevent_reply_caching(node_id);
+}
+
+void KernelCaller::prevent_reply_caching(std::uint64_t node_id) const {
+  write_message(device_.get(), FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{node_id, -1, 0});
 }
 
 Task<> KernelCaller::invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges,

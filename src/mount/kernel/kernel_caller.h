@@ -91,6 +91,8 @@ class KernelCaller {
   Task<> unhash_entry(std::uint64_t directory_id, std::string name);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
+  // The same, for the next reply only. It can overtake queued replies, as it can callers that resume late.
+  void prevent_reply_caching(std::uint64_t node_id) const;
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.
   // It starts no further range after a request of `stop_token`.
   Task<> invalidate_pages(std::uint64_t node_id, std::vector<ByteRange> ranges,

@@ -4,6 +4,7 @@
 // Only a reply that its caller applies may be queued. The kernel cannot tell a late one from a caller that is
 // scheduled late, which the mount must tolerate anyway. Everything that could tell them apart flushes first:
 // a notification, a call of an own thread, the acknowledgement of a recall, and a read of the caller's state.
+// KernelCaller::prevent_reply_caching does not, because only the reply that follows it depends on it.
 //
 // Invariant: outside a batch, the queue is empty or a writer thread will empty it.
 // Thread safety: only the thread that has created the object may use it, and it may have only one.

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "mount/file_system.h"
+#include "mount/kernel/reply_queue.h"
 #include "mount/procfs/id_map.h"
 #include "mount/procfs/system_call.h"
 #include "mount/volume_attribute.h"
@@ -105,7 +106,11 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
   // The kernel would cache the reply without a time limit, unless an invalidation overtakes it.
   const bool is_cacheable = grant_id != 0 && directory_attributes_.find_grant_id(node_id) == grant_id &&
                             (!fetched || fetched->size() == stored_size);
-  if (is_acl && !is_cacheable) kernel_.invalidate_attributes(node_id);
+  if (is_acl && !is_cacheable) {
+    // The kernel discards the attributes of an overtaken reply, so it must already have their permissions.
+    if (!is_directory_node(node_id) || !allows_kernel_cache(node_id)) flush_queued_replies();
+    kernel_.prevent_reply_caching(node_id);
+  }
   // A permission check reads the ACL of a removed directory or FIFO.
   if (fetched.code() == ErrorCode::kNotFound && nodes_.find_last_attributes(node_id))
     co_return ErrorCode::kNoAttribute;

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "mount/kernel/kernel_caller.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -89,6 +90,16 @@ TEST_F(ReplyQueueTest, ReadOfAThreadsStateWaitsForItsReply) {
   start_slow_write(::gettid());
   EXPECT_TRUE(is_runnable(::gettid()));
   EXPECT_EQ(std::ranges::count(list_replies(), ::gettid()), 1);
+}
+
+TEST_F(ReplyQueueTest, OnlyAnInvalidationForTheNextReplySkipsTheFlush) {
+  const KernelCaller kernel(loop_);
+  queue_.begin_batch();
+  EXPECT_TRUE(try_push(1));
+  kernel.prevent_reply_caching(/*node_id=*/1);
+  EXPECT_TRUE(list_replies().empty());
+  kernel.invalidate_attributes(/*node_id=*/1);
+  EXPECT_EQ(list_replies(), std::vector{1});
 }
 
 TEST_F(ReplyQueueTest, EachReplyIsWrittenOnceWithoutAFlush) {
