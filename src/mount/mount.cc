@@ -200,7 +200,7 @@ Status serve_mount(MountOptions options, const std::function<void()>& report_rea
   // The client's recalls can use these two until it has disconnected.
   KernelCaller kernel(loop);
   Watchdog watchdog;
-  TcpTransport transport(loop, tls_context, {.socket_threads = {.thread_count = static_cast<std::size_t>([] { static const int value = std::getenv("X_SOCKETS") ? std::atoi(std::getenv("X_SOCKETS")) : 0; return value; }()), .min_core_usage = 0.7, .min_connection_count = 0}});
+  TcpTransport transport(loop, tls_context);
   ServerListReloader server_list(loop, options.config_path, settings.servers);
   Client client(transport, {.seed_addresses = settings.servers,
                             .request_timeout = settings.request_timeout,

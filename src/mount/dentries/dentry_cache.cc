@@ -15,7 +15,7 @@ namespace {
 // These constants affect the cost of a walk, and no answer.
 //
 // A fill costs about as much as this many LOOKUPs.
-const std::uint32_t kMinWalkCount = [] { static const int value = std::getenv("X_WALKS") ? std::atoi(std::getenv("X_WALKS")) : 16; return value; }();
+constexpr std::uint32_t kMinWalkCount = 16;
 // A directory with this many shares the fill of a descendant, and adds its count.
 constexpr std::uint32_t kMinSharedWalkCount = 4;
 constexpr Duration kMinLeaseRetryDelay = 2ms;
@@ -284,7 +284,6 @@ NodeId DentryCache::find_leased_parent(NodeId node_id, MonotonicTime now) {
     const Entry& entry = *entries->second.back();
     if (now < entry.lease.entry.get_expiry_time()) return entry.location.parent;
   }
-  if ([] { static const int value = std::getenv("X_ENTRIES") ? std::atoi(std::getenv("X_ENTRIES")) : 0; return value; }() != 0) return 0;
   LeasedLocation& leased = leased_locations_[node_id];
   if (now >= leased.lease.get_expiry_time() || nodes_.find_directory(leased.location) != node_id) {
     leased.location = nodes_.get_location(node_id);

@@ -23,7 +23,7 @@ namespace {
 constexpr std::uint64_t kExtraInitFlags = FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT | FUSE_HANDLE_KILLPRIV_V2 |
                                           kAllowMmapWithDirectIo | kRefuseFileHandles | kReceiveSyncfs;
 // Server requests and replies wait for the end of a batch, while their callers may hold a directory's lock.
-const int kMaxRequestsPerIteration = [] { static const int value = std::getenv("X_BATCH") ? std::atoi(std::getenv("X_BATCH")) : 8; return value; }();
+constexpr int kMaxRequestsPerIteration = 8;
 // Read-ahead can wait for a recall, whose writeback must not be queued behind it.
 constexpr unsigned kMaxBackgroundRequests = UINT16_MAX;
 constexpr unsigned kCongestionThreshold = 192;

@@ -8,12 +8,12 @@
 namespace shoal {
 namespace {
 
-const std::size_t kMaxWriterCount = [] { static const int value = std::getenv("X_WRITERS") ? std::atoi(std::getenv("X_WRITERS")) : 3; return value; }();
+constexpr std::size_t kMaxWriterCount = 3;
 // Waking a writer costs as much as writing one reply, so each needs this many.
-const std::uint64_t kRepliesPerWriter = [] { static const int value = std::getenv("X_REPLIES") ? std::atoi(std::getenv("X_REPLIES")) : 3; return value; }();
+constexpr std::uint64_t kRepliesPerWriter = 3;
 // About the cost of a sleep and a wakeup. Only a lone writer spins, and only while the machine has spare
 // cores.
-const Duration kSpinDuration = 1us * [] { static const int value = std::getenv("X_SPIN") ? std::atoi(std::getenv("X_SPIN")) : 30; return value; }();
+constexpr Duration kSpinDuration = 30us;
 // Copying a larger reply costs the loop more than its caller's wakeup.
 constexpr std::size_t kMaxReplySize = 65 * kKiB;
 

@@ -108,7 +108,7 @@ Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id
                             (!fetched || fetched->size() == stored_size);
   if (is_acl && !is_cacheable) {
     // The kernel discards the attributes of an overtaken reply, so it must already have their permissions.
-    if ([] { static const int value = std::getenv("X_FLUSH") ? std::atoi(std::getenv("X_FLUSH")) : 0; return value; }() != 0 || !is_directory_node(node_id) || !allows_kernel_cache(node_id)) flush_queued_replies();
+    if (!is_directory_node(node_id) || !allows_kernel_cache(node_id)) flush_queued_replies();
     kernel_.prevent_reply_caching(node_id);
   }
   // A permission check reads the ACL of a removed directory or FIFO.
