@@ -1,9 +1,12 @@
 // The first mount uses directories that the second renames.
 #include <dirent.h>
+#include <fmt/format.h>
 #include <sched.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/mount.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -154,6 +157,32 @@ TEST_F(DirectoryMoveTest, FchdirFindsAnUnannouncedRenameOfAnAncestor) {
   run_unannounced([&] { rename_remotely("queued", "renamed"); });
   ASSERT_EQ(get_errno(::fchdir(output.get())), 0);
   EXPECT_EQ(current_path(), first_ / "renamed/job/output");
+}
+
+TEST_F(DirectoryMoveTest, LeasesOnThePathReplaceTheReadOfTheSystemCallUntilARename) {
+  const path mount_point = add_mount();
+  const path output_path = mount_point / "queued/job/output";
+  const FileDescriptor output = open_file(output_path, O_PATH);
+  const FileDescriptor events(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  const std::string call_path = fmt::format("/proc/{0}/task/{0}/syscall", ::gettid());
+  ASSERT_GE(::inotify_add_watch(events.get(), call_path.c_str(), IN_ACCESS), 0);
+  const auto take_events = [&] {
+    std::array<char, 4096> buffer{};
+    return ::read(events.get(), buffer.data(), buffer.size()) > 0;
+  };
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(45);
+  do {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline) << "each fstat made the mount read " << call_path;
+    // These walks are frequent enough for leases, and too rare for entry timeouts.
+    std::this_thread::sleep_for(std::chrono::milliseconds(150));
+    get_status(output_path);
+    take_events();
+    get_status(output);
+  } while (take_events());
+
+  rename_remotely("queued", "renamed");
+  ASSERT_EQ(get_errno(::fchdir(output.get())), 0);
+  EXPECT_EQ(current_path(), mount_point / "renamed/job/output");
 }
 
 TEST_F(DirectoryMoveTest, DescriptorAndNewPathShareOneDentry) {
