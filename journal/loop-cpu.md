@@ -81,3 +81,55 @@ The gains are extrapolations for the mounts' loops, and do not add up. The serve
 | 5 | FUSE over `io_uring` | +10%, more with a queue for each CPU | Reads, replies and writer wakeups are 18%. It needs Linux 6.14 with the feature enabled |
 | 6 | An asynchronous create | Under 10% | It removes one of 7 server requests and no kernel request. It mainly shortens a lone publish ([publish-cost.md](publish-cost.md)) |
 | 7 | Rearm descriptors only after a partial read; know own threads without a system call; one table for a thread's history | 1% to 2% each | The table above |
+
+## Everyday programs
+
+Counts are from a loaded machine with 6 servers, for a user who owns only the last directories of the path. Times are from the idle machine with 12 servers, three alternating runs
+of one executable: "Prototype: select the mount's batch sizes, writers and socket threads by environment variables", which has the script. Every result was checked.
+
+| Program | Kernel requests | Of which | Server requests |
+|---|--:|---|--:|
+| `ls -lR`, for each of 3,450 entries | 17.8 | 12.1 GETATTR, 4.2 LOOKUP, 1.2 GETXATTR | 0.38 |
+| `du`, for each entry | 3.7 | 2.3 GETATTR, 1.1 LOOKUP | 0.09 |
+| `rm -rf`, for each of 1,872 entries | 5.5 | 2.7 GETATTR, 1.3 LOOKUP | 1.6, of which 1.1 are changes |
+| 8 imports of NumPy and pandas | 313,000 | 183,000 GETATTR, 97,000 GETXATTR | 4,300 |
+
+We expected these programs to wait for servers. They wait for the kernel's permission check of each directory in each path, which only `directory_cache` removes.
+
+| Kept | Before | After |
+|---|---|---|
+| The invalidation before each reply with a directory's ACL flushed the reply queue, so the loop wrote the replies of any caller who does not own the path. It now skips the flush. Seconds of `import` (MooseFS: 4.39) | 15.0, 15.2, 15.1 | 10.6, 10.5, 10.6 |
+| Each GETATTR in a relative path read the caller's system call, in case it was a `chdir`, unless every ancestor had a cached dentry. Leases on the ancestors now suffice. Reads of `/proc` in `ls -lR` | 34,279 | 304 |
+| Its seconds (MooseFS: 1.33) | 9.5, 8.7, 9.2 | 9.0, 8.7, 8.5 |
+
+The main job did not gain from the second change, and its callers own their paths, so the first does not apply.
+
+### One caller waits for idle CPUs
+
+| `ls -lR` of 1,872 entries, idle machine | Seconds |
+|---|---|
+| Default | 3.93, 3.52, 3.82 |
+| `spin_duration=800us` | 1.87, 1.64, 1.48 |
+| `directory_cache` | 1.76, 1.67, 1.46 |
+| The mount and `ls` on one CPU, by `taskset` | 0.84, 0.72, 0.71 |
+
+**Four fifths of the time is the cost of using two CPUs**, presumably the two wakeups of an idle virtual CPU for each request. We had taken the 8.9 s of an earlier run for noise from its host.
+A loop that moves to a lone caller's CPU, or FUSE over `io_uring` with its queue for each CPU, could remove that cost. Neither was built.
+Spinning stays off, because it [slows a lone publish](publish-cost.md) and costs up to a core. A shorter spin was not measured.
+
+### Not kept
+
+The main job's mix ran for 4 s, in two series. Figures marked * are from a pass that lost 99 s of CPU time to the host.
+
+| Setting | Publishes/s, first series | Second series | Seconds of `import` |
+|---|---|---|---|
+| Default | 3,191; 2,813; 1,843* | 2,957; 3,096; 3,096 | 10.6; 10.5; 10.6* |
+| A writer for 6 queued replies instead of 3 | 3,302; 3,210; 3,345* | 3,246; 3,391; 3,224 | Not measured |
+| A writer for 2 | | | 10.8; 10.3; 12.2* |
+| 32 requests in an iteration instead of 8 | 3,409; 2,939; 2,990* | With a writer for 6: 3,277; 3,160; 3,401 | |
+| One writer, which spins for 150 µs | 3,491; 3,361; 3,213* | 3,223; 2,918; 3,315 | |
+| Writers spin for 100 µs | | | 9.9; 10.6; 12.1* |
+| A socket thread in the mount | 3,182; 3,246 | | |
+
+A writer for 6 replies gains 4% to 10% in the second series. It is not the default, because fewer than 6 callers would never get a writer, and that cost was not measured.
+A fill after 8 or 32 walks instead of 16 took `ls -lR` 7.9 to 9.3 s and 7.6 to 8.4 s, against 8.5 to 9.0 s. The second was not measured on the main job.
