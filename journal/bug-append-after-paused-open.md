@@ -26,3 +26,7 @@ The third was the first guess for the failure. A log of the refusal's inputs sho
 **Rejected on paper.** Accepting any position for `pwrite`, which does not use it, would have satisfied the checker and left `write` failing.
 
 **Still open.** A watchdog that [cannot take the lock](bug-late-append-lock.md), and a descriptor that gets `O_APPEND` from `fcntl` directly after a paused open.
+
+**A run with 24 pauses.** After the fix, `run --faults` with `pause-mount` 24 times made 1,998,876 calls without `EBUSY`. One `open` by an unprivileged user gave `ESTALE` after 47 s,
+in which its mount was paused three times, while other clients changed the mode. The probable cause is the timeout of `PermissionInstaller::prepare_check`, which counts paused time and would have expired for the kernel's repetition too.
+That was not traced, and is open. The two runs in CTest pause a mount only once.
