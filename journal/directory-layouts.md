@@ -8,7 +8,7 @@ widened. Both forms are built: `--always-wide` selects the first.
 
 ## Measurements
 
-[docs/scale.md](../docs/scale.md) describes the setups. Latencies are medians of a client with one operation in flight,
+[The scale figures](scale-figures-before-0.4.0.md) describe the setups. Latencies are medians of a client with one operation in flight,
 in a task directory with four files.
 
 **Many machines**, with a round trip of about 4 ms. 12 servers had 12 machines and 2 client machines; the figures are

@@ -111,7 +111,7 @@ The added sixteenth is as predicted. Why the call takes two timeouts in both bui
 
 ## Growth and a machine's return
 
-The cause of the stalls of 8.2 s is **not established**. One seed with 160 clients, in which 8 sets grow to 9, gave these counts. The simulator has no cost for a handshake, and this load changes nothing.
+The simulator did not establish the cause of the stalls of 8.2 s. [A later run](full-size-run.md#the-stalls) sampled it. One seed with 160 clients, in which 8 sets grow to 9, gave these counts. The simulator has no cost for a handshake, and this load changes nothing.
 
 | Event | Count |
 |---|---|

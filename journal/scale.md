@@ -1,6 +1,6 @@
 # What broke at scale
 
-[docs/scale.md](../docs/scale.md) has the setups and the final figures. This page has the attempts. Most were run once,
+[Another page](scale-figures-before-0.4.0.md) has the setups and the final figures. This page has the attempts. Most were run once,
 and on a busy machine, so only large differences mean anything.
 
 ## Index rewrites under a light load
