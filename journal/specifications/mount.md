@@ -45,4 +45,4 @@ directory serially. Lookups and changes in different directories run in parallel
 The mount keeps a record for each file whose inode the kernel caches.
 
 A mount fetches entries in batches ahead of a [directory walk](caching.md#directory-walks).
-[Scale](../../docs/scale.md#2-million-files-in-one-directory) has the time and the memory that listings take.
+[Scale](../scale-figures-before-0.4.0.md#2-million-files-in-one-directory) has the time and the memory that listings take.
