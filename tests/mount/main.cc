@@ -1,5 +1,6 @@
-// Runs a DirectoryMoveTest in new PID and mount namespaces, if the process may create them. A rename waits
-// only 1 s for the other mount's scan of /proc, which must not include the processes of a busy host.
+// Runs some tests in new PID and mount namespaces, if the process may create them:
+// - A rename waits only 1 s for the other mount's scan of /proc, which must not include a busy host.
+// - A lazily unmounted file system stays reachable if another program has copied the mount namespace.
 // The other tests stay in the host's namespaces, whose process ids the kernel's log uses.
 #include <gmock/gmock.h>
 #include <sched.h>
@@ -50,10 +51,15 @@ void enter_new_namespaces() {
   continue_in_child();
 }
 
+bool needs_new_namespaces(const std::string& filter) {
+  return filter.starts_with("DirectoryMoveTest.") || filter.starts_with("PermissionRaceTest.") ||
+         filter.find("AfterALazyUnmount") != std::string::npos;
+}
+
 }  // namespace
 
 int main(int argument_count, char** arguments) {
   testing::InitGoogleMock(&argument_count, arguments);
-  if (GTEST_FLAG_GET(filter).starts_with("DirectoryMoveTest.")) enter_new_namespaces();
+  if (needs_new_namespaces(GTEST_FLAG_GET(filter))) enter_new_namespaces();
   return RUN_ALL_TESTS();
 }
