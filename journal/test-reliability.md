@@ -9,6 +9,7 @@ A release needs every test to pass in one run on a loaded machine. The fault scr
 | `durability/restore-brings-back-move` | The test killed the source's members one by one. If a survivor reports an election first, the store knows no leader and plans no move. That status appeared in 1 of 25 trials; it is the inferred cause | Block the heartbeats, kill the members together, and wait for the move |
 | `DirectoryMoveTest.WorkingDirectoryFollows` | A rename waits only 1 s for a [scan of `/proc`](directory-moves.md#a-slow-scan-outlasts-the-announcement) | The suite has its own PID namespace. The product's limit stays |
 | `mount/direct-read-into-mapping-is-lost.remapped` | A product bug. The check of the buffer ran after the read had ended, found no buffer, and reported no loss. A delay of 300 ms reproduces it | The mount then reports lost stores, even if the buffer was elsewhere. The test's read into private memory waits for the check |
+| `PermissionRaceTest.CheckOfAChangedFileFailsIfTheMountProcessCannotReachIt` | A copy of the mount namespace keeps the unmounted file system reachable. Beside a loop of `unshare -m`, 2 of 10 runs gave `EACCES`, and 0 of 4 in their own namespaces | That suite and the `AfterALazyUnmount` tests have their own namespaces |
 
 ## Found by reading
 
