@@ -20,15 +20,15 @@ def create_template(root):
 
 
 def repeat_query(name, query, expected, stop_event):
-    """Returns the problems."""
+    """Returns the number of runs, and the problems."""
     run_count = 0
     while not stop_event.wait(0.05):
         run_count += 1
         if (actual := sorted(query())) != sorted(expected):
-            return [f"{name} has {len(actual)} items, not {len(expected)}: {list(set(actual) ^ set(expected))[:5]}"]
+            differences = list(set(actual) ^ set(expected))[:5]
+            return run_count, [f"{name} has {len(actual)} items, not {len(expected)}: {differences}"]
     log(f"{name}: {run_count=}")
-    require_timing(run_count > 2, f"{name} has only {run_count=} during the faults")
-    return []
+    return run_count, []
 
 
 def inject_faults(cluster):
@@ -88,7 +88,10 @@ def check_promise():
             inject_faults(cluster)
         finally:
             stop_event.set()
-    return [problem for future in futures for problem in future.result()] + check_outage(cluster)
+    run_counts, problem_lists = zip(*(future.result() for future in futures))
+    problems = sum(problem_lists, []) + check_outage(cluster)
+    require_timing(problems or min(run_counts) > 2, f"the queries have only {run_counts=} during the faults")
+    return problems
 
 
 run_test(check_promise)

@@ -7,10 +7,19 @@ import time
 import urllib.request
 
 # Properties: seconds=10
-from harness import IS_CONTROL, Cluster, log, make_content, require, require_timing, run_test
+from harness import IS_CONTROL, Cluster, log, make_content, require, require_timing, require_within, run_test
 
 SPARE_COUNT = 20
 ROUND_COUNT = 6
+
+
+def can_read_metrics(node):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        opener.open(f"http://{node.settings['metrics_address']}/metrics", timeout=2).read()
+        return True
+    except OSError:
+        return False
 
 
 def check_promise():
@@ -29,17 +38,15 @@ def check_promise():
     spares = [cluster[name] for name in cluster.start_servers(SPARE_COUNT, capacity="2MiB")]
     cluster.run_checked("add-servers", "--spares", SPARE_COUNT)
     leader = next(node for node in store_nodes if node.address == cluster.get_status()["config_store"]["leader"])
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     for round_index in range(ROUND_COUNT):
         for spare in [] if IS_CONTROL else spares:
             spare.process.send_signal(signal.SIGSTOP)
         time.sleep(3.5)
         deadline, request_count = time.monotonic() + 2, 0
         while time.monotonic() < deadline and leader.is_running():
-            try:
-                opener.open(f"http://{leader.settings['metrics_address']}/metrics", timeout=2).read()
+            if can_read_metrics(leader):
                 request_count += 1
-            except OSError:
+            else:
                 time.sleep(0.05)
         log(f"round_index={round_index} request_count={request_count}")
         for spare in spares:
@@ -47,6 +54,7 @@ def check_promise():
             time.sleep(0.05)
         if not leader.is_running():
             return f"the configuration leader exited with {leader.process.returncode} when a spare became silent"
+        require_within(lambda: can_read_metrics(leader), 60, "the metrics endpoint answers")
         require_timing(request_count > 0, "no metrics were read while the heartbeats expired")
         time.sleep(1)
 
