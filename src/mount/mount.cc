@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <poll.h>
 #include <spdlog/sinks/basic_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/sinks/syslog_sink.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -124,6 +126,13 @@ class Shutdown {
   TaskScope termination_;
 };
 
+// Aborts the connection first, because the unmount of a fuseblk would wait for the watchdog's reply to
+// DESTROY. After POLLERR the connection has ended, and `mount_point` may belong to another file system.
+void force_unmount(const KernelCaller& kernel, const std::filesystem::path& mount_point) {
+  pollfd device = {.fd = kernel.get_device()};
+  if (::poll(&device, 1, 0) == 0) ::umount2(mount_point.c_str(), MNT_FORCE | MNT_DETACH);
+}
+
 Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                           const MountOptions& options, bool squashes_root,
                           const std::function<void()>& report_ready) {
@@ -164,9 +173,11 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
   if (status) {
     loop.get_logger().info("process {} serves {}", ::getpid(), options.mount_point.string());
     file_system.configure_write_behind();
+    bool has_watchdog = true;
     const auto supervise_watchdog = [&]() -> Task<> {
       const Status failure = co_await watchdog.supervise_process(loop);
       loop.get_logger().error("the mount ends without a watchdog: {}", failure.error().to_string());
+      has_watchdog = false;
       shutdown.start_termination(session, failure);
     };
     TaskScope supervisor;
@@ -176,6 +187,7 @@ Task<Status> serve_kernel(AsioEventLoop& loop, Client& client, KernelCaller& ker
     // The next mount may need the port before the remaining operations have finished.
     if (metrics) metrics->start_shutdown();
     status = co_await shutdown.close_files(session);
+    if (!has_watchdog) force_unmount(kernel, options.mount_point);
     loop.get_logger().info("unmounted {}", options.mount_point.string());
   }
   loop.set_termination_handler([] {});
