@@ -2,6 +2,7 @@
 #include "client/locks/file_locks.h"
 #include "protocol/file_lock_rules.h"
 #include "protocol/protocol_limits.h"
+#include "rpc/message_codec.h"
 #include "server/leases/lease_proxy.h"
 #include "simulation/failure.h"
 #include "simulation/proxy_test_bed.h"
@@ -44,6 +45,29 @@ void run_proxy_failover(Simulation& simulation) {
   if (simulation.get_random().generate_bool()) simulation.get_network().isolate(leader.get_address());
   leader.crash();
   test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  test_bed.verify_last_change(reader, test_bed.directory_id);
+}
+
+// A new proxy leader that gets the acknowledgement late must not provoke many more.
+void run_late_acknowledgement_after_proxy_failover(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  test_bed.start_renewals(reader, ProxyTestBed::kOtherId);
+  // The reader connects to the followers meanwhile.
+  simulation.run_for(15s);
+  test_bed.acquire_lease(reader, test_bed.directory_id);
+  int push_count = 0;
+  simulation.get_network().set_filter([&](const simulator::Packet& packet) -> Duration {
+    if (packet.service != Service::kClient || packet.get_destination() != reader.machine.get_address())
+      return 0s;
+    const pb::Recall recall = *decode_body<pb::Recall>(packet.message.body);
+    if (recall.read_lease().inode_id() == test_bed.directory_id) ++push_count;
+    return 1s;
+  });
+  test_bed.wait_for_leader(choose_proxy(simulation)).machine.crash();
+  test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
+  simulation.get_network().set_filter(nullptr);
+  expect_true(push_count > 0 && push_count <= 30, "one change caused push_count={} recalls", push_count);
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
@@ -432,27 +456,29 @@ void run_link_during_prefetch(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-const DirectedScenarios kScenarios{{"link-during-prefetch", run_link_during_prefetch},
-                                   {"lock-expiry-on-shared-file", run_lock_expiry_on_shared_file},
-                                   {"full-proxy-cache", run_full_proxy_cache},
-                                   {"dead-proxy-client", run_dead_proxy_client},
-                                   {"proxy-failover", run_proxy_failover},
-                                   {"create-after-proxy-failover", run_create_after_proxy_failover},
-                                   {"proxy-handover", run_proxy_handover},
-                                   {"overtaken-proxy-grant", run_overtaken_proxy_grant},
-                                   {"overtaken-client-grant", run_overtaken_client_grant},
-                                   {"deposed-proxy", run_deposed_proxy},
-                                   {"deposed-owner", run_deposed_owner},
-                                   {"cut-off-owner", run_cut_off_owner},
-                                   {"failovers-of-cut-off-owner", run_failovers_of_cut_off_owner},
-                                   {"proxy-set-outage", run_proxy_set_outage},
-                                   {"owner-failovers-during-recall", run_owner_failovers_during_recall},
-                                   {"change-long-after-failover", run_change_long_after_failover},
-                                   {"recall-queue-overflow", run_recall_queue_overflow},
-                                   {"shared-key-in-moved-slot", run_shared_key_in_moved_slot},
-                                   {"new-proxy-set", run_new_proxy_set},
-                                   {"removed-proxy-set", run_removed_proxy_set},
-                                   {"proxied-opener", run_proxied_opener}};
+const DirectedScenarios kScenarios{
+    {"link-during-prefetch", run_link_during_prefetch},
+    {"lock-expiry-on-shared-file", run_lock_expiry_on_shared_file},
+    {"full-proxy-cache", run_full_proxy_cache},
+    {"dead-proxy-client", run_dead_proxy_client},
+    {"proxy-failover", run_proxy_failover},
+    {"create-after-proxy-failover", run_create_after_proxy_failover},
+    {"late-acknowledgement-after-proxy-failover", run_late_acknowledgement_after_proxy_failover},
+    {"proxy-handover", run_proxy_handover},
+    {"overtaken-proxy-grant", run_overtaken_proxy_grant},
+    {"overtaken-client-grant", run_overtaken_client_grant},
+    {"deposed-proxy", run_deposed_proxy},
+    {"deposed-owner", run_deposed_owner},
+    {"cut-off-owner", run_cut_off_owner},
+    {"failovers-of-cut-off-owner", run_failovers_of_cut_off_owner},
+    {"proxy-set-outage", run_proxy_set_outage},
+    {"owner-failovers-during-recall", run_owner_failovers_during_recall},
+    {"change-long-after-failover", run_change_long_after_failover},
+    {"recall-queue-overflow", run_recall_queue_overflow},
+    {"shared-key-in-moved-slot", run_shared_key_in_moved_slot},
+    {"new-proxy-set", run_new_proxy_set},
+    {"removed-proxy-set", run_removed_proxy_set},
+    {"proxied-opener", run_proxied_opener}};
 
 }  // namespace
 }  // namespace shoal::simulation

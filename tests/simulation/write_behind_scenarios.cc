@@ -1,4 +1,5 @@
 // Buffered writes: their cost, their visibility, and what remains of them after a fault.
+#include "protocol/lease_terms.h"
 #include "protocol/stream_publication.h"
 #include "simulation/failure.h"
 #include "simulation/file_authority.h"
@@ -140,7 +141,35 @@ void run_streamed_writes(Simulation& simulation) {
   simulation.get_network().heal();
 }
 
-const DirectedScenarios kScenarios{{"streamed-writes", run_streamed_writes},
+// The writer loses its watch, and renews that of another file. Then it is silent for longer than
+// kWriteLeaseTimeout. No other client needs the file.
+void run_uncontended_write_lease(Simulation& simulation) {
+  WriteBehindTestBed test_bed(simulation, 1);
+  const InodeId other_id = test_bed.create_unrecorded_file();
+  bool is_cut_off = true;
+  {
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> std::optional<Duration> {
+      if (packet.packet.get_source() != "writer" || packet.is_request(pb::SetRequest::kPing)) return 0s;
+      if (is_cut_off || packet.is_request(pb::SetRequest::kAppend) ||
+          packet.is_request(pb::SetRequest::kGetManyAttributes) ||
+          packet.request.read_chunk().inode_id() == test_bed.inode_id)
+        return std::nullopt;
+      return 0s;
+    });
+    test_bed.write_record(100);
+    simulation.run_for(15s);
+    is_cut_off = false;
+    const auto other_file = test_bed.run_call(test_bed.writer.client.open_buffered_file(other_id));
+    simulation.run_for(10s);
+    is_cut_off = true;
+    simulation.run_for(2 * kWriteLeaseTimeout);
+  }
+  test_bed.run_call(test_bed.file->sync_writes());
+  expect_true(test_bed.read_content(test_bed.get_client()) == test_bed.expected, "a synced write is missing");
+}
+
+const DirectedScenarios kScenarios{{"uncontended-write-lease", run_uncontended_write_lease},
+                                   {"streamed-writes", run_streamed_writes},
                                    {"merged-writes", run_merged_writes},
                                    {"visible-buffered-writes", run_visible_buffered_writes},
                                    {"lost-buffered-writes", run_lost_buffered_writes}};

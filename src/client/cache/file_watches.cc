@@ -358,8 +358,10 @@ void FileWatches::send_write_release(InodeId inode_id) {
 void FileWatches::handle_change(const pb::Recall& change) {
   if (abandoned_ids_.contains(change.inode_id())) return;
   if (const auto watch = watches_.find(change.inode_id());
-      watch != watches_.end() && change.write_lease_id() != 0)
+      watch != watches_.end() && change.write_lease_id() != 0) {
+    if (change.is_uncontended()) return tasks_.spawn(release_write_lease(watch->second));
     return handle_write_recall(watch->second);
+  }
   // The leader repeats a notification for as long as the cache takes to apply it.
   if (running_notification_ids_.insert(change.acknowledgement().recall_id()).second)
     tasks_.spawn(apply_change(change));

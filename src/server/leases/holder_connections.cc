@@ -21,11 +21,12 @@ void HolderConnections::record_request(ConnectionId connection_id, const pb::Set
     known_id = connection_id;
 }
 
-void HolderConnections::push_recall(const pb::Recall& message) {
+bool HolderConnections::push_recall(const pb::Recall& message) {
   Link* link = links_.find(message.session_id());
-  if (link == nullptr) return;
+  if (link == nullptr) return false;
   link->has_unanswered_push = is_enforced(SafetyRule::kRefuseRelayAfterPush);
   transport_.push(link->connection_id, Service::kClient, encode_message(message));
+  return true;
 }
 
 ConnectionId HolderConnections::find_answering_connection(std::uint64_t session_id) {

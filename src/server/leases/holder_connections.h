@@ -17,8 +17,8 @@ class HolderConnections {
   explicit HolderConnections(Transport& transport) : transport_(transport) {}
 
   void record_request(ConnectionId connection_id, const pb::SetRequest& request, bool has_payloads);
-  // Pushes `message` to its session_id. Drops it if no connection is known.
-  void push_recall(const pb::Recall& message);
+  // Pushes `message` to its session_id. Drops it and returns false if no connection is known.
+  bool push_recall(const pb::Recall& message);
   // Returns 0 if no connection is known, or if the session has sent nothing since the last push to it.
   ConnectionId find_answering_connection(std::uint64_t session_id);
   // Asks the session to contact the leader of `successor_id`.

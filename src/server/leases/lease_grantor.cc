@@ -139,9 +139,12 @@ Task<> LeaseGrantor::deliver_recall(RecallId id, std::uint64_t session_id, SetId
   recall.set_inode_id(id.first.inode_id);
   recall.set_name(id.first.name);
   recall.set_recall_id(id.second);
+  bool is_sent = false;
   while (pending_recalls_.contains(id) && context_.loop.now() < deadline) {
     if (proxy_set_id == kNoSet) {
-      connections_.push_recall(message);
+      // Each push is acknowledged, so a constant period would add to the backlog of a saturated leader.
+      if (connections_.push_recall(message) && std::exchange(is_sent, true))
+        repeat_period = std::min(2 * repeat_period, kRecallRepeatPeriod);
     } else if (co_await recall_from_proxy(proxy_set_id, recall)) {
       acknowledge_recall(session_id, recall);
       break;

@@ -9,6 +9,15 @@ namespace {
 constexpr Duration kUncontendedTimeout = 5min;
 constexpr Duration kCheckPeriod = 5s;
 
+pb::Recall make_recall(const pb::LeaseRecord& record, bool is_uncontended) {
+  pb::Recall message;
+  message.set_session_id(record.holder_id());
+  message.set_inode_id(record.inode_id());
+  message.set_write_lease_id(record.write_lease_id());
+  message.set_is_uncontended(is_uncontended);
+  return message;
+}
+
 }  // namespace
 
 WriteLeaseRecaller::WriteLeaseRecaller(LeaderContext& context, LeaseLog& log, HolderConnections& connections,
@@ -40,11 +49,7 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
     const std::uint64_t holder_id = record->holder_id();
     if (now >= push_time) {
       push_time = now + watches_.get_push_period();
-      pb::Recall message;
-      message.set_session_id(holder_id);
-      message.set_inode_id(inode_id);
-      message.set_write_lease_id(record->write_lease_id());
-      connections_.push_recall(message);
+      connections_.push_recall(make_recall(*record, /*is_uncontended=*/false));
       if (now >= watches_.get_renewal_time(holder_id) + kWriteLeaseTimeout ||
           context_.state.evicted_clients.get_ids().contains(holder_id)) {
         const pb::LeaseRelease revocation =
@@ -65,8 +70,12 @@ Task<> WriteLeaseRecaller::recall_unwatched_leases() {
     for (const auto& [id, record] : context_.state.lease_records.get_records()) {
       if (record.write_lease_id() == 0 || now < watches_.get_expiry_time(id)) continue;
       const MonotonicTime renewal_time = watches_.get_renewal_time(id.second);
-      if (now < renewal_time + kLongWatchTerm || now >= renewal_time + kUncontendedTimeout)
+      if (now >= renewal_time + kUncontendedTimeout) {
         start_recall(id.first);
+      } else if (now < renewal_time + kLongWatchTerm) {
+        // start_recall would revoke it after kWriteLeaseTimeout, although no request waits for it.
+        connections_.push_recall(make_recall(record, /*is_uncontended=*/true));
+      }
     }
   }
 }
