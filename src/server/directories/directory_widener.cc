@@ -144,8 +144,9 @@ Task<Status> DirectoryWidener::run_attempt(InodeId directory_id) {
   co_await short_leases_.recall_directory(directory_id);
   const Status copied = co_await copy_directory(directory_id, *attempt_index);
   if (copied.code() == ErrorCode::kCorruption) {
-    context_.log.report_inconsistency(copied.error());
+    // The commit comes first, because a deposed leader has compared the copy with an outdated entry_count.
     SHOAL_CO_TRY(co_await abort_attempt(directory_id, *attempt_index));
+    context_.log.report_inconsistency(copied.error());
     co_await sleep_for(context_.loop, kVerificationRetryDelay);
   }
   SHOAL_CO_TRY(copied);
