@@ -133,3 +133,8 @@ The main job's mix ran for 4 s, in two series. Figures marked * are from a pass 
 
 A writer for 6 replies gains 4% to 10% in the second series. It is not the default, because fewer than 6 callers would never get a writer, and that cost was not measured.
 A fill after 8 or 32 walks instead of 16 took `ls -lR` 7.9 to 9.3 s and 7.6 to 8.4 s, against 8.5 to 9.0 s. The second was not measured on the main job.
+
+### A trial of the two kept changes
+
+A model that had written neither ran 12 processes of another user through one path, while another mount changed the mode or the ACL of its directories 54 times, and 60 times with `directory_cache`.
+None of 209,011 checked calls was granted or refused wrongly. After 50 remote renames of a leased ancestor, `fchdir` and `getcwd` gave the new path each time. No fault was injected.

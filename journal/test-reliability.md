@@ -33,8 +33,7 @@ A release needs every test to pass in one run on a loaded machine. The fault scr
 
 ## Not fixed
 
-- `SnapshotsHoldUnderFaults` failed once: an append that began 0.36 s before a pause of its mount gave `EBUSY`. It was not reproduced. `precedes_expiry` is false for a WRITE that arrives before the watchdog
-  queues its marker, and the WRITE can then wait for `/proc` until the size has expired. Only the watchdog's lock covers it, which must be requested within 300 ms.
+- `SnapshotsHoldUnderFaults` failed once with an `EBUSY` of an append. Its probable cause has since been [fixed](bug-append-after-paused-open.md).
 - Limits in verdicts: 1.1 s in `failover-delays-change-of-shared-file` and 0.78 s in `dead-walker-delays-write`.
 - About 30 reads of a leader assume that no election follows.
 - `ftruncate-gives-eintr-after-finished-append` fails if its rare race hits one of the first 10 files. It hit none in 40 runs.

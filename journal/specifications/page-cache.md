@@ -54,7 +54,7 @@ or an append or truncation gets past it, as during a failover or a stall of 2 s,
 ## Direct reads into a mapping
 
 The kernel can remove a mapped page while a direct read is filling it: for another client, or for a further `mmap` of the file. From Linux 6.16, the mount delays that removal
-until a synchronous read from another file system has ended. After 5 s it reports [lost stores](#lost-stores) instead. It misses the read, whose bytes are then lost, in these cases:
+until a synchronous read from another file system has ended. After 5 s it reports [lost stores](#lost-stores) instead, also for an unrelated buffer that it could not check before the read ended. It misses the read, whose bytes are then lost, in these cases:
 
 - The read is asynchronous or untraceable, or its thread is not sleeping in direct I/O, as during a page fault on another part of its buffer.
 - No live thread of the reader's process has opened the file with `O_RDWR` or loaded one of its pages into the cache.
