@@ -30,3 +30,8 @@ A holder that had lost its watch and then stalled thus lost its buffered writes,
 | The recall also has `is_uncontended` | 0 of 60 |
 
 **Wrong guess:** that only the leader has that deadline. The client has its own: if it cannot save its writes within 12 s of a recall, it gives up the lease so that the file's other users can continue.
+
+**Independent check**, with real mounts, against an earlier build. 18 leader kills on 9 servers under 10 polling mounts: changes took 0.17 to 0.51 s (before: 0.16 to 0.52 s), and none of 457,000 reads was stale.
+Writers paused, cut off or killed for 22 to 40 s: a conflicting read waited at most 10.9 s in both builds, and each lost write gave an error. 59 directed scenarios passed at 20 new seeds.
+A read that arrives just after a long pause ends can still revoke the lease, and `fsync` gives `EIO`. Both builds did so with no delay. The new one did so once 1 s after the pause, which did not repeat and is unexplained.
+Not shown with real mounts: the uncontended revocation (the earlier build did not fail either), a missed grant, and the 5-minute timeout.
