@@ -121,3 +121,17 @@ The only run on [several machines](../docs/promise-checker.md#several-machines) 
 cut-off clients, growth, power loss of one and of all servers, and a destroyed machine. Six virtual machines ran the servers, and two the clients.
 
 A power loss of these virtual machines keeps completed `O_DIRECT` writes, so it cannot show a missing flush of the log.
+
+## After the last fixes
+
+The same programs and rules ran once more on `162575a9`, at a load average of 57 to 180. All 55 verdicts passed, none on an empty record.
+
+| Part | Calls or checks | Violations, unexplained errors and stalls |
+|---|--:|--:|
+| The checker's full plan, with snapshots | 3,599,397 | 0 |
+| `faults` | 431,050 | 0 |
+| `caches` | 91,738 | 0 |
+| `recovery` | 146,197 | 0 |
+| Three leaders restored with their memory | 10,034 saved files | 0 |
+
+The model that started this run had written two of the last fixes, but none of the rules.

@@ -60,3 +60,19 @@ Both ran on two sets, with `fuseblk`, buffered writes and the read cache, and `f
 xfstests shared the machine, so `sync` was replaced with `syncfs` of its two mounts, and its writes to `drop_caches` went to `/dev/null`. That weakens 086, 391 and `fsx`'s reopening.
 It could not write to the kernel's log, and so skipped 402, 808 and 810. That log had no warning afterwards.
 Not run: the `swap` group, 460, 581, 597 and 598, which change the host's settings, and 069, which takes an hour.
+
+## After the last fixes
+
+These ran on `162575a9`, at a load average of 60 to 180. One later change of the source swaps two statements, for the failed seed below.
+
+| Check | Result |
+|---|---|
+| pjdfstest | All 8,798 checks passed |
+| xfstests, quick generic group, modified as above | 169 passed, and the same five failed |
+| Upgrade from 0.3.0 | 13 of 13 runs passed |
+| New random seeds, from 9,200,001 | One of the first 49,600 failed. Earlier commits of this release passed 73,400 others |
+
+Seed 9201289 reported unequal write checksums, but no replica had diverged. A leader that was cut off and already deposed compared a widening's copy with its outdated `entry_count`,
+and counted the difference as an inconsistency. It now reports only after it has committed the widening's abort, which a deposed leader cannot. The seed passes. No directed scenario forces that case.
+
+`scripts/write-log-fixture.sh` wrote an already trimmed, unusable log in one of four runs, without an error. Run `LogReplayTest` after it.
