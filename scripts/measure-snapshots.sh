@@ -25,7 +25,7 @@ start_cluster() {
   "$SHOAL" project create /project "$@" >/dev/null
   for ((index = 0; index < MOUNT_COUNT; index++)); do
     mkdir "$directory/mount$index"
-    "$SHOAL" mount --config "$directory/cluster/client.toml" --project /project "$directory/mount$index"
+    "$SHOAL" mount --config "$directory/cluster/client.toml" -o write_behind --project /project "$directory/mount$index"
   done
 }
 

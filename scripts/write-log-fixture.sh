@@ -29,8 +29,8 @@ clean_up() {
 trap clean_up EXIT
 
 mount_volume() {
-  local mount_point
-  for mount_point in mount-{1,2}; do "$shoal" mount --config cluster/client.toml "$mount_point"; done
+  "$shoal" mount --config cluster/client.toml -o write_behind mount-1
+  "$shoal" mount --config cluster/client.toml mount-2
 }
 
 unmount_volume() {

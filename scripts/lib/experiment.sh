@@ -86,7 +86,7 @@ remove_cluster() {
 start_mount() {
   local path=${1:-mount}
   mkdir -p "$path"
-  "$SHOAL" mount --config cluster/client.toml --foreground "$path" &>"$path.log" &
+  "$SHOAL" mount --config cluster/client.toml -o write_behind --foreground "$path" &>"$path.log" &
   mount_pid=$!
   mount_pids_by_path[$path]=$mount_pid
   wait_until 60 mountpoint --quiet "$path"

@@ -47,6 +47,8 @@ void MountTest::TearDown() {
 path MountTest::add_mount(std::vector<std::string> options) {
   const path mount_point = mount_directory_.get_path() / std::to_string(mount_points_.size());
   std::filesystem::create_directory(mount_point);
+  if (const char* common_options = std::getenv("SHOAL_TEST_MOUNT_OPTIONS"))
+    options.insert(options.begin(), {"-o", common_options});
   options.insert(options.end(), {"--log-file", get_log_path(mount_point)});
   if (::geteuid() == 0) options.emplace_back("--allow-other");
   if (needs_page_cache_) options.insert(options.end(), {"-o", "page_cache"});

@@ -170,6 +170,14 @@ TEST_P(SyncfsTest, WritesWithTheSyncFlagSurviveAKill) {
   EXPECT_TRUE(read_file(second_ / "file") == content_);
 }
 
+TEST_P(SyncfsTest, WritesSurviveAKillWithoutAnySync) {
+  if (GetParam().starts_with("write_behind")) first_ = add_mount({"-o", GetParam() + ",write_through"});
+  const FileDescriptor file = open_file(first_ / "file", O_CREAT | O_WRONLY);
+  write_records(file, content_);
+  kill_mount(get_mount_process(first_));
+  EXPECT_TRUE(read_file(second_ / "file") == content_);
+}
+
 // A remount, like sync(2), discards the result of its SYNCFS.
 TEST_P(SyncfsTest, ReportsLostStoresOnEveryDescriptorAfterARemount) {
   if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
@@ -212,7 +220,8 @@ TEST_P(SyncfsTest, SentinelCausesNoEventInTheRoot) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Mounts, SyncfsTest,
-                         testing::Values("rw", "page_cache", "sync_barrier", "sync_barrier,page_cache"));
+                         testing::Values("rw", "page_cache", "sync_barrier", "sync_barrier,page_cache",
+                                         "write_behind", "write_behind,page_cache"));
 
 }  // namespace
 }  // namespace shoal::mount_test

@@ -201,7 +201,8 @@ bool reports_lost_write(const Call& call, const Call& fault, const CallList& cal
   bool has_unsynced_write = false;
   for (const Call* other : calls) {
     if (other->client != call.client || other->object != call.object || !precedes(*other, call)) continue;
-    if (other->operation == "write" && other->error_number == 0 && !precedes(fault, *other))
+    if (other->operation == "write" && other->kind != CallKind::kUpdate && other->error_number == 0 &&
+        !precedes(fault, *other))
       has_unsynced_write = true;
     if (other->operation == "fsync" || other->operation == "close") has_unsynced_write = false;
   }

@@ -99,6 +99,7 @@ std::unique_ptr<FileSystem> open_mount(const std::filesystem::path& mount_point)
 // For the tests of the workloads.
 std::unique_ptr<FileSystem> open_local_directory(const std::filesystem::path& directory);
 // A session of libshoal.
-Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path);
+Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path,
+                                                           bool buffers_writes = false);
 
 }  // namespace shoal::promises

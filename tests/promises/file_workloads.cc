@@ -265,9 +265,10 @@ class AppendObject : public ResizingObject {
 
   Status change_file(const RecordingClient& client, Version version) override {
     // An append obtains no write lease.
+    const bool needs_write_lease = client.buffers_writes() && writes_per_sync_ > 1;
     return write_file(client,
                       {.path = get_path(),
-                       .open_flags = writes_per_sync_ == 1 ? O_WRONLY | O_APPEND : O_WRONLY,
+                       .open_flags = needs_write_lease ? O_WRONLY : O_WRONLY | O_APPEND,
                        .offset = get_size(version - 1),
                        .writes_per_sync = writes_per_sync_},
                       version, get_content(version).substr(get_size(version - 1)));

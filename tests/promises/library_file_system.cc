@@ -59,14 +59,15 @@ class LibraryFile final : public File {
 
 class LibraryFileSystem final : public FileSystem {
  public:
-  LibraryFileSystem(shoal_client* client, std::filesystem::path config_path)
-      : client_(client), config_path_(std::move(config_path)) {}
+  LibraryFileSystem(shoal_client* client, std::filesystem::path config_path, bool buffers_writes)
+      : client_(client), config_path_(std::move(config_path)), buffers_writes_(buffers_writes) {}
   ~LibraryFileSystem() override { shoal_disconnect(client_); }
 
   Result<std::unique_ptr<File>> open_file(const std::string& path, int flags,
                                           std::uint32_t permissions) override {
     shoal_file* file = nullptr;
-    const int open_flags = (flags & ~O_APPEND) | ((flags & O_ACCMODE) == O_WRONLY ? SHOAL_O_WRITE_BEHIND : 0);
+    const int open_flags =
+        (flags & ~O_APPEND) | (buffers_writes_ && (flags & O_ACCMODE) == O_WRONLY ? SHOAL_O_WRITE_BEHIND : 0);
     SHOAL_TRY(check_return_value(shoal_open(client_, path.c_str(), open_flags, permissions, &file)));
     return std::unique_ptr<File>(std::make_unique<LibraryFile>(file, (flags & O_APPEND) != 0));
   }
@@ -172,16 +173,19 @@ class LibraryFileSystem final : public FileSystem {
 
   shoal_client* client_;
   std::filesystem::path config_path_;
+  bool buffers_writes_;
   std::mutex mutex_;
   std::unique_ptr<FileSystem> unprivileged_session_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path) {
+Result<std::unique_ptr<FileSystem>> connect_library_client(const std::filesystem::path& config_path,
+                                                           bool buffers_writes) {
   shoal_client* client = nullptr;
   SHOAL_TRY(check_return_value(shoal_connect(config_path.c_str(), kConnectTimeoutMs, &client)));
-  return std::unique_ptr<FileSystem>(std::make_unique<LibraryFileSystem>(client, config_path));
+  return std::unique_ptr<FileSystem>(
+      std::make_unique<LibraryFileSystem>(client, config_path, buffers_writes));
 }
 
 }  // namespace shoal::promises

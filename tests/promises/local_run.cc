@@ -49,6 +49,7 @@ std::vector<std::string> get_recorder_arguments(const RecorderOptions& options) 
                                         fmt::format("--widening-threshold={}", load.widening_threshold),
                                         fmt::format("--interval-scale={}", load.interval_scale)};
   if (load.has_single_caller) arguments.emplace_back("--single-caller");
+  if (load.buffers_writes) arguments.emplace_back("--write-behind");
   if (load.uses_mappings) arguments.emplace_back("--mappings");
   for (const std::string& prefix : load.workload_prefixes) arguments.push_back("--workloads=" + prefix);
   for (const std::string& name : options.remote_names) arguments.push_back("--remote-name=" + name);
@@ -108,6 +109,7 @@ Status run_cluster(const LocalRunOptions& options, const fs::path& directory) {
   // Destroyed after the mounts: a process with a pending FUSE request cannot exit.
   std::list<ChildProcess> recorders;
   TestCluster cluster(options.executable, directory, record);
+  if (options.load.buffers_writes) cluster.enable_write_behind();
   SHOAL_TRY(cluster.run_cluster_command(
       "up", {fmt::format("--servers={}", 3 * options.set_count + 1), "--spares=1",
              "--capacity=" + options.capacity, fmt::format("--replacement-delay={}", kReplacementDelay),

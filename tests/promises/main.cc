@@ -18,6 +18,8 @@ void add_load_options(CLI::App& command, LoadOptions& options) {
       .add_option("--workloads", options.workload_prefixes, "Run only those whose names have these prefixes")
       ->delimiter(',')
       ->default_str("all");
+  command.add_flag("--write-behind", options.buffers_writes,
+                   "Mounts and library clients buffer writes, which are durable only after a sync");
   command.add_flag("--single-caller", options.has_single_caller,
                    "Make all calls on a mount from one thread, and omit the locks");
 }

@@ -370,7 +370,7 @@ class RunnerPlan {
 
 Result<RecordingClient> connect_client(const RecorderOptions& options, const std::string& name,
                                        RecordWriter& record) {
-  SHOAL_ASSIGN(auto file_system, connect_library_client(options.config_path));
+  SHOAL_ASSIGN(auto file_system, connect_library_client(options.config_path, options.load.buffers_writes));
   return RecordingClient(options.name + "-" + name, std::move(file_system), record);
 }
 
@@ -390,6 +390,7 @@ Result<ClientList> connect_clients(const RecorderOptions& options, RecordWriter&
     clients.emplace_back(mount_point.filename(), open_mount(mount_point), record);
     if (options.load.has_single_caller) clients.back().start_caller_thread();
   }
+  if (options.load.buffers_writes) std::ranges::for_each(clients, &RecordingClient::enable_write_behind);
   return clients;
 }
 

@@ -14,6 +14,8 @@ struct LoadOptions {
   std::size_t widening_threshold = 2048;  // That of the volume.
   unsigned interval_scale = 1;            // Multiplies the pauses between calls.
   bool has_single_caller = false;         // One thread makes all calls on each mount.
+  // The mounts have the option write_behind, and the library's write-only files have SHOAL_O_WRITE_BEHIND.
+  bool buffers_writes = false;
   // Runs the mapping workloads instead of the others. They need their own process, because a page fault or
   // mmap that waits for a mount can block all threads, those of the library too.
   bool uses_mappings = false;

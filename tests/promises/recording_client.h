@@ -26,6 +26,10 @@ class RecordingClient {
 
   [[nodiscard]] bool is_mount() const { return file_system_->is_mount(); }
 
+  // A write is then durable only after a sync.
+  void enable_write_behind() { buffers_writes_ = true; }
+  [[nodiscard]] bool buffers_writes() const { return buffers_writes_; }
+
   // From now on, one thread makes all calls. Their times exclude the wait for it.
   void start_caller_thread() { caller_thread_ = std::make_unique<CallerThread>(); }
 
@@ -72,6 +76,7 @@ class RecordingClient {
   std::unique_ptr<FileSystem> file_system_;
   RecordWriter& record_;
   std::unique_ptr<CallerThread> caller_thread_;
+  bool buffers_writes_ = false;
 };
 
 using ClientList = std::vector<RecordingClient>;

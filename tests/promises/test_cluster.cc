@@ -168,6 +168,7 @@ Status TestCluster::start_mount(const std::string& name) {
   std::vector<std::string> arguments = {executable_,         "mount",    "--foreground", "--config",
                                         get_client_config(), mount_point};
   if (geteuid() == 0) arguments.emplace_back("--allow-other");
+  if (buffers_writes_) arguments.insert(arguments.end(), {"-o", "write_behind"});
   if (!mount_test::can_map_direct_io()) arguments.insert(arguments.end(), {"-o", "page_cache"});
   const auto& process = mounts_[name] =
       std::make_unique<ChildProcess>(add_clock_offset(std::move(arguments)), log_path, log_path);

@@ -30,6 +30,9 @@ class TestCluster {
   // Stops every process and keeps the files.
   ~TestCluster();
 
+  // For the mounts that start from now on.
+  void enable_write_behind() { buffers_writes_ = true; }
+
   // These return the standard output. Thread-safe.
   Result<std::string> run_cluster_command(const std::string& command, std::vector<std::string> options = {});
   Result<std::string> run_admin_command(std::vector<std::string> arguments);
@@ -77,6 +80,7 @@ class TestCluster {
   Duration clock_offset_{};
   std::atomic<std::size_t> command_count_ = 0;
   std::map<std::string, std::unique_ptr<ChildProcess>> mounts_;
+  bool buffers_writes_ = false;
 };
 
 }  // namespace shoal::promises

@@ -141,8 +141,10 @@ Status TestObject::write_file(const RecordingClient& client, const WriteOptions&
     SHOAL_ASSIGN(target.file,
                  open_file(client, options.path, options.open_flags, options.access_method, version));
   }
+  const CallKind kind =
+      target.is_mapped || target.client->buffers_writes() ? CallKind::kBufferedUpdate : CallKind::kUpdate;
   SHOAL_TRY(
-      target.client->record_change(describe_call(CallKind::kBufferedUpdate, "write", options.path, version),
+      target.client->record_change(describe_call(kind, "write", options.path, version),
                                    [&](FileSystem&) { return target.file->write(options.offset, content); }));
   unsynced_file_ = std::move(target);
   unsynced_file_.version = version;

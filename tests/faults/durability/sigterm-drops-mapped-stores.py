@@ -15,7 +15,7 @@ SIZE = 65536
 def check_promise():
     cluster = Cluster()
     cluster.create_volume(3)
-    mount = cluster.add_mount()
+    mount = cluster.add_mount(options="write_behind")
     mount_point = mount.path
     ready_reader, ready_writer = os.pipe()
     if (writer_pid := os.fork()) == 0:

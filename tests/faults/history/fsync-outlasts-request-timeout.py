@@ -27,7 +27,7 @@ except OSError as error:
 
 def measure_fsync():
     cluster = BridgedCluster(3, request_timeout=f"{TIMEOUT_SECONDS}s")
-    root = cluster.mount_volume()
+    root = cluster.mount_volume(options="write_behind")
     time.sleep(3)
     writer = subprocess.Popen(
         [sys.executable, "-c", WRITER, f"{root}/file", "4096" if IS_CONTROL else "0"],

@@ -7,13 +7,15 @@ With --control the readers have their own client, or their own mount.
 import os
 import random
 import signal
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-# Properties: seconds=30 cores=2
+# Properties: seconds=30 cores=2 variant=write-through
 from harness import IS_CONTROL, MIB, Library, LocalCluster, log, run_test
 
+BUFFERS_WRITES = "--write-through" not in sys.argv
 RECORD = b"r" * (128 << 10)
 MAX_FILE_SIZE = 384 * MIB
 READER_COUNT = 64
@@ -59,7 +61,7 @@ def count_wrong_reads(label, append_record, read_range):
 
 
 def test_reads():
-    cluster = LocalCluster(9)
+    cluster = LocalCluster(9, mount_options="write_behind" if BUFFERS_WRITES else "write_through")
     mounts = [cluster.mount_volume(f"mount-{index}") for index in range(1 + IS_CONTROL)]
     library = Library()
     clients = [cluster.connect_client() for _ in range(1 + IS_CONTROL)]
@@ -69,7 +71,7 @@ def test_reads():
     wrong_count = 0
     try:
         for _ in range(MAX_ROUND_COUNT):
-            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | Library.O_WRITE_BEHIND
+            flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | (Library.O_WRITE_BEHIND if BUFFERS_WRITES else 0)
             writer = clients[0].open_file("library-file", flags)
             reader = clients[-1].open_file("library-file", os.O_RDONLY)
             wrong_count += count_wrong_reads(

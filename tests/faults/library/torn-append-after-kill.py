@@ -8,9 +8,10 @@ import subprocess
 import sys
 import time
 
-# Properties: seconds=30
+# Properties: seconds=30 variant=write-through
 from harness import IS_CONTROL, MIB, Client, Library, LocalCluster, log, run_test
 
+OPEN_FLAGS = os.O_WRONLY | os.O_CREAT | (0 if "--write-through" in sys.argv else Library.O_WRITE_BEHIND)
 RECORD_SIZES = [[700000], [8 * MIB, 100]]
 WRITER_COUNT = 24
 MAX_FILE_SIZE = 48 * MIB
@@ -23,7 +24,7 @@ def list_records(writer_index):
 
 def append_records(config, writer_index):
     library = Library()
-    file = Client(config).open_file(f"log-{writer_index}", os.O_WRONLY | os.O_CREAT | Library.O_WRITE_BEHIND)
+    file = Client(config).open_file(f"log-{writer_index}", OPEN_FLAGS)
     for record_index, record in enumerate(list_records(writer_index)):
         library.check_result(library.append(file, record, len(record), None))
         if IS_CONTROL:

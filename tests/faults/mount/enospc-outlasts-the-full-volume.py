@@ -11,7 +11,7 @@ from harness import IS_CONTROL, LocalCluster, get_call_result, log, run_test
 
 
 def start_cluster():
-    cluster = LocalCluster(3, capacity="64MiB", mount_options="allow_other")
+    cluster = LocalCluster(3, capacity="64MiB", mount_options="allow_other,write_behind")
     cluster.add_mount("first")
     cluster.add_mount("second")
     return cluster

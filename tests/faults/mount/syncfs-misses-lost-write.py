@@ -13,7 +13,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 
 def start_cluster():
-    cluster = LocalCluster(3, mount_options="allow_other")
+    cluster = LocalCluster(3, mount_options="allow_other,write_behind")
     cluster.add_mount("first")
     cluster.add_mount("second")
     return cluster

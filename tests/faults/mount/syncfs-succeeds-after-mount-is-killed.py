@@ -17,7 +17,7 @@ libc = ctypes.CDLL(None, use_errno=True)
 
 
 def start_cluster():
-    cluster = LocalCluster(3, mount_options="allow_other")
+    cluster = LocalCluster(3, mount_options="allow_other,write_behind")
     for name in ("before", "during", "observer"):
         cluster.add_mount(name)
     return cluster

@@ -17,7 +17,7 @@ REQUEST_TIMEOUT = "30s"
 
 
 def check_promise():
-    cluster = LocalCluster(3, capacity="4GiB")
+    cluster = LocalCluster(3, mount_options="write_behind", capacity="4GiB")
     cluster.write_client_config(REQUEST_TIMEOUT, cluster.client_config)
     mount_point = cluster.mount_volume("writer", prefix=create_client_namespace(LINK_RATE).prefix)
     reader_point = cluster.mount_volume("reader")

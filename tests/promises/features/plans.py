@@ -45,7 +45,7 @@ class Run:
         os.mkdir(path := f"{TEST_DIRECTORY}/{name}-{self.generation}")
         for child in ("work", "streams"):
             os.symlink(child, f"{path}/{child}")  # Once it is unmounted, calls give ELOOP instead of ENOENT.
-        self.mounts[name] = Mount(os.path.basename(path), get_config_path(name), "rw",
+        self.mounts[name] = Mount(os.path.basename(path), get_config_path(name), "write_behind",
                                   self.cluster.get_command_prefix(name), None)
         os.symlink(path, TEST_DIRECTORY + "/link")
         os.rename(TEST_DIRECTORY + "/link", f"{TEST_DIRECTORY}/current-{name}")
