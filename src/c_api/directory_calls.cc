@@ -1,6 +1,8 @@
 // The exported functions on directory streams. Only a call that needs a new page goes to the loop's thread.
 #include "c_api/call.h"
 
+#include "protocol/inode_number.h"
+
 struct shoal_directory {  // NOLINT(readability-identifier-naming): declared in the C header.
   shoal_client& client;
   std::unique_ptr<shoal::DirectoryStream> stream;
@@ -37,7 +39,7 @@ extern "C" int shoal_readdir(shoal_directory* directory, shoal_directory_entry* 
     }
     if (directory->is_at_end) return 0;
     const DirectoryEntry& next = directory->page[directory->next_index++];
-    entry->inode_id = next.inode_id;
+    entry->inode_id = encode_inode_number(next.inode_id);
     entry->file_type = next.file_type;
     entry->name[next.name.copy(entry->name, kMaxNameLength)] = '\0';
     return 1;

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "protocol/inode_number.h"
+
 namespace shoal {
 namespace {
 
@@ -31,7 +33,7 @@ timespec to_timespec(std::int64_t time_ns) {
 
 struct stat to_stat(const Attributes& attributes) {
   struct stat status = {};
-  status.st_ino = attributes.inode_id;
+  status.st_ino = encode_inode_number(attributes.inode_id);
   status.st_mode = attributes.mode;
   status.st_nlink = attributes.subdirectory_count && attributes.link_count != 0
                         ? 2 + *attributes.subdirectory_count

@@ -11,6 +11,7 @@
 #include "base/settings/client_settings.h"
 #include "cluster/test_client.h"
 #include "mount/mount_test.h"
+#include "protocol/inode_number.h"
 
 namespace shoal::mount_test {
 namespace {
@@ -47,7 +48,7 @@ TEST_F(CredentialsTest, ReadOnlyMountReadsAndTakesSharedLocks) {
 
 TEST_F(CredentialsTest, ServersRefuseTheChangesOfAReadOnlyLibraryClient) {
   write_file(first_ / "file", "content");
-  const InodeId inode_id = get_status(first_ / "file").st_ino;
+  const InodeId inode_id = decode_inode_number(get_status(first_ / "file").st_ino);
   switch_role("read-only-client");
   TestClient test_client(cluster_);
   Client& client = test_client.get_client();

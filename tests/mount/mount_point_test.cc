@@ -5,6 +5,7 @@
 
 #include "base/common/units.h"
 #include "mount/permissions_test.h"
+#include "protocol/inode_number.h"
 
 namespace shoal::mount_test {
 namespace {
@@ -42,7 +43,8 @@ TEST_F(MountPointTest, DirectoryFollowsARenameAfterTheMountPointHasChanged) {
 TEST_F(MountPointTest, AnotherUserCanNeitherUseNorBlockAPrivateName) {
   create_inode("private", S_IFDIR | 0700);
   create_inode("private/file", S_IFREG | 0644);
-  const std::string private_name = fmt::format("{:0256}", get_status(second_ / "private/file").st_ino);
+  const std::string private_name =
+      fmt::format("{:0256}", decode_inode_number(get_status(second_ / "private/file").st_ino));
   const auto poll_name = [&] {
     for (int count = 0; count < 5000; ++count) {
       if (::open(private_name.c_str(), O_PATH) >= 0) return 0;

@@ -1,4 +1,5 @@
 // Revivals from a member that has missed changes which other sets have seen.
+#include "protocol/inode_number.h"
 #include "protocol/protocol_limits.h"
 #include "protocol/revivals.h"
 #include "rpc/message_codec.h"
@@ -688,12 +689,15 @@ void run_repair_of_split_renames(Simulation& simulation) {
   bed.expect_success(bed.client->unlink({revived_id, "duplicate"}), "removing one of two names");
   simulation.run_for(10min);
   bed.expect_content({{intact_id, "duplicate"}});
-  const Location extra_name{found_id, std::to_string(bed.look_up_inode({intact_id, "duplicate"}))};
+  const Location extra_name{found_id,
+                            std::to_string(encode_inode_number(bed.look_up_inode({intact_id, "duplicate"})))};
   expect_true(!bed.run_task(bed.client->lookup(extra_name)), "both repairs raised the link count");
-  for (const InodeId inode_id : unnamed_ids) bed.expect_content({{found_id, std::to_string(inode_id)}});
-  for (const Location& location : {Location{found_id, std::to_string(directory_ids["received1"])},
-                                   Location{found_id, std::to_string(directory_ids["received2"])},
-                                   Location{intact_id, "sent1"}, Location{revived_id, "sent2"}}) {
+  for (const InodeId inode_id : unnamed_ids)
+    bed.expect_content({{found_id, std::to_string(encode_inode_number(inode_id))}});
+  for (const Location& location :
+       {Location{found_id, std::to_string(encode_inode_number(directory_ids["received1"]))},
+        Location{found_id, std::to_string(encode_inode_number(directory_ids["received2"]))},
+        Location{intact_id, "sent1"}, Location{revived_id, "sent2"}}) {
     bed.expect_content({{bed.look_up_inode(location), "file"}});
   }
   bed.cluster.expect_clean_fsck();
@@ -897,11 +901,12 @@ void run_repair_of_unreachable_trees(Simulation& simulation) {
   bed.revive_set();
 
   const InodeId found_id = bed.look_up_lost_and_found();
-  expect_true(bed.look_up_inode({found_id, std::to_string(wide_id)}) == wide_id &&
+  expect_true(bed.look_up_inode({found_id, std::to_string(encode_inode_number(wide_id))}) == wide_id &&
                   bed.look_up_inode(moved) == file_id,
               "the lost wide directory lacks its entry");
   bed.expect_content({moved});
-  const InodeId top_id = bed.look_up_inode({found_id, std::to_string(std::min(outer_id, inner_id))});
+  const InodeId top_id =
+      bed.look_up_inode({found_id, std::to_string(encode_inode_number(std::min(outer_id, inner_id)))});
   bed.look_up_inode({top_id, top_id == outer_id ? "inner" : "outer"});
 }
 
@@ -944,7 +949,8 @@ void run_repair_beside_public_lost_and_found(Simulation& simulation) {
   bed.rename_entry({public_id, "file"}, {revived_id, "file"});
   simulation.run_for(10s);
   bed.revive_set();
-  bed.expect_content({{bed.look_up_inode({kRootInodeId, "lost+found.1"}), std::to_string(file_id)}});
+  bed.expect_content(
+      {{bed.look_up_inode({kRootInodeId, "lost+found.1"}), std::to_string(encode_inode_number(file_id))}});
 }
 
 const DirectedScenarios kScenarios{

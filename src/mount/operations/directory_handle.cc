@@ -8,6 +8,8 @@
 #include <array>
 #include <cstring>
 
+#include "protocol/inode_number.h"
+
 namespace shoal {
 namespace {
 
@@ -48,7 +50,7 @@ DirectoryHandle::EncodedPage DirectoryHandle::encode_page(std::span<const Direct
   page.bytes.resize(page.positions.back());
   for (std::size_t index = 0; index < entries.size(); ++index) {
     const DirectoryEntry& entry = entries[index];
-    const fuse_dirent header{.ino = entry.inode_id,
+    const fuse_dirent header{.ino = encode_inode_number(entry.inode_id),
                              .off = first_offset + index + 1,
                              .namelen = static_cast<std::uint32_t>(entry.name.size()),
                              .type = IFTODT(entry.file_type)};

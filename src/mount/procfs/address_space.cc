@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "mount/procfs/thread_status.h"
+#include "protocol/inode_number.h"
 
 namespace shoal {
 namespace {
@@ -39,14 +40,15 @@ std::vector<Mapping> list_mappings(pid_t thread_id) {
     std::uint64_t end_address = 0;
     unsigned major_number = 0;
     unsigned minor_number = 0;
+    ino_t inode_number = 0;
     char separator = 0;
     std::string flags;
     std::istringstream fields(line);
     fields >> std::hex >> mapping.address >> separator >> end_address >> flags >> mapping.file_offset >>
-        major_number >> separator >> minor_number >> std::dec >> mapping.file_id.second >> std::ws;
+        major_number >> separator >> minor_number >> std::dec >> inode_number >> std::ws;
     std::getline(fields, mapping.name);
     mapping.length = end_address - mapping.address;
-    mapping.file_id.first = makedev(major_number, minor_number);
+    mapping.file_id = {makedev(major_number, minor_number), decode_inode_number(inode_number)};
     mapping.is_writable = flags.find('w') != std::string::npos;
     mapping.is_shared = flags.ends_with('s');
   }

@@ -10,6 +10,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "protocol/inode_number.h"
+
 namespace shoal {
 namespace {
 
@@ -44,7 +46,7 @@ FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_p
   if (::statx(directory_descriptor, file_path.c_str(), AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO,
               &status) != 0)
     return {};
-  return {makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+  return {makedev(status.stx_dev_major, status.stx_dev_minor), decode_inode_number(status.stx_ino)};
 }
 
 std::map<int, MountRecord> parse_mount_records(std::istream& text) {

@@ -34,6 +34,7 @@ struct MountRecord {
   std::string source;
 };
 
+// A device, and an inode number after decode_inode_number: on this file system, the inode's id.
 using FileId = std::pair<dev_t, ino_t>;
 
 // Sends no request to the file's file system. Returns a device of 0 on failure.

@@ -14,6 +14,7 @@
 
 #include "mount/procfs/mount_point.h"
 #include "mount/procfs/thread_status.h"
+#include "protocol/inode_number.h"
 
 namespace shoal {
 namespace {
@@ -99,7 +100,8 @@ ProcessUses scan_processes(dev_t device, ScanScope scope) {
     if (scope.includes_threads) add_thread_directories(process->path(), device, uses.thread_directories);
     const struct statx directory = read_cached_status(process->path() / "cwd");
     const dev_t directory_device = makedev(directory.stx_dev_major, directory.stx_dev_minor);
-    if (directory_device == device) uses.working_directories.push_back(directory.stx_ino);
+    if (directory_device == device)
+      uses.working_directories.push_back(decode_inode_number(directory.stx_ino));
     // A mount belongs to one namespace, so such a process sees no more than process 1.
     if (init_mount_id != 0 && directory.stx_mnt_id == init_mount_id && process->path().filename() != "1")
       continue;

@@ -8,6 +8,7 @@
 #include "mount/file_system.h"
 #include "posix/extended_attributes.h"
 #include "posix/permissions.h"
+#include "protocol/inode_number.h"
 
 namespace shoal {
 namespace {
@@ -234,7 +235,7 @@ Task<Status> SnapshotFileSystem::read_directory(Request& request, const Node& no
   for (; offset < handle->first_offset + handle->entries.size(); ++offset) {
     const DirectoryEntry& entry = handle->entries[offset - handle->first_offset];
     struct stat status = {};
-    status.st_ino = entry.inode_id;
+    status.st_ino = encode_inode_number(entry.inode_id);
     status.st_mode = entry.file_type;
     const std::size_t entry_size =
         fuse_add_direntry(nullptr, buffer.data() + length, buffer_size - length, entry.name.c_str(), &status,

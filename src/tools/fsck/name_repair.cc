@@ -6,6 +6,7 @@
 #include "client/client.h"
 #include "client/names/lookup.h"
 #include "client/names/steps.h"
+#include "protocol/inode_number.h"
 #include "tools/fsck/namespace_check.h"
 #include "tools/fsck/volume_reader.h"
 
@@ -463,12 +464,13 @@ class NameRepair {
     co_return lost_and_found_id_;
   }
 
-  // Returns `name_count` locations in /lost+found: ID, ID.1, ID.2 and so on.
+  // Returns `name_count` locations in /lost+found: the inode number N, N.1, N.2 and so on.
   Task<Result<std::vector<Location>>> find_unused_names(InodeId inode_id, std::size_t name_count) {
     SHOAL_CO_ASSIGN(const InodeId directory_id, co_await open_lost_and_found());
     std::vector<Location> locations;
     for (std::size_t index = 0; locations.size() < name_count; ++index) {
-      const Location location{directory_id, make_indexed_name(std::to_string(inode_id), index)};
+      const Location location{directory_id,
+                              make_indexed_name(std::to_string(encode_inode_number(inode_id)), index)};
       const Result<pb::Outcome> entry = co_await fetch_entry(session_, location);
       if (entry.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(entry);
       if (!entry) locations.push_back(location);

@@ -10,6 +10,7 @@ from .processes import flip_bit_in_memory
 MAX_MARGIN_SIZE = 256  # Of a record's other bytes, before and after the value.
 CHECKSUM = struct.Struct(">I")
 SLOT_SHIFT = 48
+SLOT_MULTIPLIER, MULTIPLIER = 0x9E3779B97F4B, 0xBF58466D1CE5
 
 
 def load_hash_function():
@@ -18,10 +19,24 @@ def load_hash_function():
     return lambda content: function(content, len(content))
 
 
+def fold_counter(value):
+    value %= 1 << SLOT_SHIFT
+    return value ^ value >> SLOT_SHIFT // 2
+
+
+def decode_inode_number(inode_number):
+    """Returns the inode's id, as src/protocol/inode_number.cc does."""
+    slot = inode_number >> SLOT_SHIFT
+    value = fold_counter(fold_counter(inode_number) * fold_counter(MULTIPLIER))
+    value = fold_counter(value * pow(MULTIPLIER, -1, 1 << SLOT_SHIFT))
+    return slot << SLOT_SHIFT | (value ^ slot * SLOT_MULTIPLIER) % (1 << SLOT_SHIFT)
+
+
 def list_record_keys(inode_number):
     """Returns the keys of a new file's inode and of its first blob, which has the next id."""
-    slot, counter = divmod(inode_number, 1 << SLOT_SHIFT)
-    return [struct.pack(">cQ", b"i", inode_number), struct.pack(">cHQ", b"B", slot, counter + 1)]
+    inode_id = decode_inode_number(inode_number)
+    slot, counter = divmod(inode_id, 1 << SLOT_SHIFT)
+    return [struct.pack(">cQ", b"i", inode_id), struct.pack(">cHQ", b"B", slot, counter + 1)]
 
 
 def flip_bit_in_record(process_id, inode_number, value):

@@ -11,6 +11,7 @@
 
 #include "mount/kernel/node_paths.h"
 #include "mount/kernel/thread_start.h"
+#include "protocol/inode_number.h"
 
 namespace shoal {
 namespace {
@@ -135,7 +136,7 @@ void SentinelInode::send_reply(std::uint64_t& request_id, std::string_view body,
 }
 
 fuse_attr SentinelInode::get_attributes() const {
-  return {.ino = node_id_,
+  return {.ino = encode_inode_number(node_id_),
           .size = static_cast<std::uint64_t>(get_initial_size()),
           .mode = static_cast<mode_t>((node_id_ == kSentinelDirectoryId ? S_IFDIR : S_IFREG) | S_IRWXU),
           .nlink = 1,

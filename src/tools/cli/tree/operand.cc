@@ -9,6 +9,7 @@
 
 #include "mount/procfs/mount_point.h"
 #include "mount/volume_attribute.h"
+#include "protocol/inode_number.h"
 #include "tools/tree/host_files.h"
 #include "tools/tree/volume_location.h"
 
@@ -96,7 +97,7 @@ Result<Operand> parse_operand(const std::string& text, const std::filesystem::pa
                                       .has_noatime = mount.has_noatime,
                                       .is_mount_point = path.is_mount_point,
                                       .volume_id = *volume_id,
-                                      .directory_id = status.stx_ino}});
+                                      .directory_id = decode_inode_number(status.stx_ino)}});
 }
 
 Result<VolumePath> parse_volume_operand(const std::string& text, const std::filesystem::path& config_path) {
