@@ -1,5 +1,7 @@
 # `confirm-disks` needs consent, and its loss is recorded
 
+[A fill pattern](bug-power-loss-needs-consent.md) has since ended the consent for interrupted writes.
+
 **Problem.** Recovery took an invalid last frame with a sector of zeros for a torn write. One flipped bit in a file that ends in zeros thus
 dropped an acknowledged file after `confirm-disks`. The next file got its inode number, and the third member truncated the last copy.
 

@@ -12,7 +12,8 @@ locations that they name. It also fetches the range of a listing there. A reques
 
 | Event | Behaviour |
 |---|---|
-| Invalid last frame, or any data after the last valid one | Dropped, and reported as [possibly acknowledged](replication.md#uncertain-elections) |
+| Last frame with a sector of the [fill](../../docs/storage.md#data-directory) | Dropped: it was never complete |
+| Any other invalid last frame, or other data after the last valid one | Dropped, and reported as [possibly acknowledged](replication.md#uncertain-elections) |
 | Invalid frame with a valid one after it | The log ends before it and `has_data_loss` is reported until the replica has caught up. No space is freed before the group has a leader |
 | Blob fails its checksum or is unreadable | Fetched from a peer, verified against the stored checksums, written to a pack, and served. Otherwise the read fails; damaged data is never returned |
 | An index read fails its checksum or gives `EIO` | The engine stops. The next start verifies the index, and keeps it if it is intact |
@@ -55,7 +56,7 @@ If another program has filled the disk, a write of the log or the index releases
 ## Limits
 
 - The scrub does not read the superblock or the index's manifest. A start verifies them.
-- Until a later frame exists, damage to the last frame looks like a torn write, and its complete loss like no write. An idle log gets an empty frame within 2 s.
+- Until a later frame exists, a disk that forgets a synced write of the last frame, or of one of its sectors, looks as if that write had been interrupted. An idle log gets an empty frame within 2 s.
 - Submitting a small frame blocks the event loop if the file system does: while it is frozen, or its request queue is full.
 - The kernel closes the sockets of a killed server only after it has released the AIO context, 60 to 100 ms later.
 - Only requests are [prefetched](#index-reads). A key that is in no cache still blocks the event loop when a follower applies an entry,

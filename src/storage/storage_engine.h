@@ -33,7 +33,7 @@ struct RecoveryReport {
   // Entries that were synced may be missing, and the applied state may be empty. The metadata record is
   // intact. Reported again after every restart until clear_data_loss is called.
   bool has_data_loss = false;
-  // Upper bound on the entries of an invalid last frame, or 0. The frame was torn, or damaged after its sync.
+  // Upper bound on the entries of an invalid last frame that may have been complete, or 0.
   LogIndex torn_last_index = 0;
   // Constant for a data directory and different in a copy of it.
   std::uint64_t disk_identity = 0;

@@ -168,28 +168,10 @@ void Cluster::start_node(Node& node) {
   if (node.machine.is_running() || node.is_destroyed) return;
   node.machine.start_process();
   const Status status = open_server(node);
-  if (status) return node.machine.get_process().spawn(accept_torn_frame(node));
+  if (status) return;
   handle_fatal_error(node, status.error());
   node.machine.crash();
   if (status.code() == ErrorCode::kCorruption && node.is_damaged) erase_disk(node);
-}
-
-// Acts as the administrator of a group that waits after a power loss. No simulated fault damages two copies
-// of a frame, so the consent must lose nothing.
-Task<> Cluster::accept_torn_frame(Node& node) {
-  const auto send_request = [](Transport& transport, Address address,
-                               pb::NodeRequest request) -> Task<Status> {
-    co_return to_status(co_await call_node(transport, address, request, 3s));
-  };
-  while (true) {
-    co_await sleep_for(node.machine.get_process().get_loop(), 1s);
-    const pb::ReplicaStatus replica = node.get_status().replica();
-    if (replica.torn_last_index() == 0) co_return;
-    pb::NodeRequest request;
-    request.set_accept_torn_frame(replica.member_id());
-    has_consent_ |= !node.is_config_server;
-    spawn_admin_task(send_request(admin_process_.get_transport(), node.get_address(), request));
-  }
 }
 
 Status Cluster::open_server(Node& node) {

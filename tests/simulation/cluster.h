@@ -126,7 +126,6 @@ class Cluster {
  private:
   pb::AddServers start_new_servers(std::size_t set_count, std::size_t spare_count);
   Status open_server(Node& node);
-  Task<> accept_torn_frame(Node& node);
   void handle_fatal_error(Node& node, const Error& error);
   Task<> wait_for_registration(const pb::AddServers& servers);
   bool are_members_running(const pb::ClusterStatus& status);
@@ -137,7 +136,7 @@ class Cluster {
   ClusterOptions options_;
   std::deque<Node> nodes_;
   std::vector<Address> config_addresses_;
-  bool has_consent_ = false;  // A disk was confirmed, or a storage server's torn frame was accepted.
+  bool has_consent_ = false;  // A disk was confirmed.
   std::size_t storage_node_count_ = 0;
   std::size_t added_config_node_count_ = 0;
   simulator::Process& admin_process_;

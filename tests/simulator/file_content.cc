@@ -15,6 +15,14 @@ auto get_covering_blocks(std::uint64_t offset, std::uint64_t length) {
   return BlockInterval::right_open(offset / kDiskBlockSize, length == 0 ? 0 : count_blocks(offset + length));
 }
 
+// A sector of the pattern repeats one word, whose bytes differ.
+bool is_fill(std::string_view block) {
+  const auto has_period = [sector = block.substr(0, kSectorSize)](std::size_t period) {
+    return sector.starts_with(sector.substr(period));
+  };
+  return has_period(sizeof(std::uint64_t)) && !has_period(1);
+}
+
 template <typename T>
 T choose_version(std::vector<T>& versions, PowerLossMode mode, Random& random) {
   if (mode == PowerLossMode::kDropAll) return versions.front();
@@ -96,7 +104,8 @@ void FileContent::flip_bit(std::uint64_t offset, unsigned bit_index) {
 std::vector<std::uint64_t> FileContent::list_data_block_offsets() const {
   std::vector<std::uint64_t> offsets;
   for (const auto& [block_index, block] : blocks_) {
-    if (*block != kZeros) offsets.push_back(block_index * kDiskBlockSize);
+    if (*block != kZeros && !is_fill({block->data(), block->size()}))
+      offsets.push_back(block_index * kDiskBlockSize);
   }
   return offsets;
 }

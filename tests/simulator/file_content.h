@@ -37,7 +37,7 @@ class FileContent {
 
   // Changes the stored data without making it unsynced.
   void flip_bit(std::uint64_t offset, unsigned bit_index);
-  // Returns the offsets of the blocks that hold a byte other than zero.
+  // Returns the offsets of the blocks that hold neither only zeros nor the log's fill pattern.
   [[nodiscard]] std::vector<std::uint64_t> list_data_block_offsets() const;
 
   [[nodiscard]] std::uint64_t get_size() const { return size_; }

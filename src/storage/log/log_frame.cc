@@ -73,7 +73,7 @@ Error make_frame_error(const FrameHeader& header, std::string_view problem) {
 }  // namespace
 
 std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& buffer,
-                              std::uint64_t min_size) {
+                              const FillState& fill) {
   std::string metadata;
   std::vector<std::string_view> contents;
   frame.locations.clear();
@@ -88,10 +88,12 @@ std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& b
   header.metadata_checksum = hash_bytes(metadata);
   header.frame_size = place_payloads(frame);
 
-  const std::span<char> output = buffer.allocate(std::max(header.frame_size, min_size));
+  const std::span<char> output = buffer.allocate(fill.get_write_size(header.frame_size));
   std::ranges::copy(encode_header(header, salt), output.data());
   std::ranges::copy(metadata, output.data() + kHeaderBytes);
-  copy_blobs(frame.locations, contents, output, header.position.offset, kHeaderBytes + metadata.size());
+  copy_blobs(frame.locations, contents, output.first(header.frame_size), header.position.offset,
+             kHeaderBytes + metadata.size());
+  encode_fill(output.subspan(header.frame_size), header.get_end(), salt);
   return {output.data(), output.size()};
 }
 

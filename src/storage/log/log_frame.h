@@ -12,6 +12,7 @@
 #include "storage/aligned_buffer.h"
 #include "storage/blob/blob_location.h"
 #include "storage/log/log_entry.h"
+#include "storage/log/log_fill.h"
 
 namespace shoal::storage {
 
@@ -36,10 +37,9 @@ struct Frame {
 };
 
 // Requires the entries and the header's position, previous_end and first_index, and sets the rest of
-// `frame`. The result points into `buffer`, and is extended with zeros to `min_size`, a multiple of
-// kDiskBlockSize.
+// `frame`. The result points into `buffer`, and is extended with the fill pattern as `fill` requires.
 std::string_view encode_frame(Frame& frame, std::uint64_t salt, AlignedBuffer& buffer,
-                              std::uint64_t min_size = 0);
+                              const FillState& fill = {});
 
 // `input` starts at `position`. Returns nothing unless it starts with a valid header.
 std::optional<FrameHeader> parse_frame_header(std::string_view input, SegmentPosition position,

@@ -1,7 +1,6 @@
 #include "storage/log/log_recovery.h"
 
 #include <algorithm>
-#include <array>
 #include <limits>
 #include <map>
 
@@ -9,11 +8,6 @@ namespace shoal::storage {
 namespace {
 
 constexpr std::uint64_t kReadAheadBytes = 2 * kMiB;
-
-bool is_all_zeros(std::string_view block) {
-  static constexpr std::array<char, kDiskBlockSize> kZeros{};
-  return block == std::string_view(kZeros.data(), block.size());
-}
 
 class LogScanner {
  public:
@@ -39,27 +33,13 @@ class LogScanner {
     }
   }
 
-  // Segments start as zeros, so any other byte after `end` is of an invalid frame. The frame after `end`
-  // starts there or in a new segment.
+  // The frame after `end` starts there or in a new segment.
   Result<LogRecovery> inspect_tail(SegmentPosition end) {
     LogRecovery recovery;
     for (const SegmentId segment_id : segment_ids_) {
       if (segment_id < end.segment_id) continue;
-      SegmentPosition position{segment_id, segment_id == end.segment_id ? end.offset : 0};
-      for (std::uint64_t frame_end = 0;; position.offset += kDiskBlockSize) {
-        SHOAL_ASSIGN(const Bytes block, read_at(position, kDiskBlockSize));
-        if (block.empty()) break;
-        if (const std::optional<FrameHeader> header = parse_frame_header(block.view(), position, salt_)) {
-          if (position != end) return LogRecovery{.has_data_loss = true};
-          frame_end = header->get_end().offset;
-          if (header->entry_count > 0) {
-            recovery.torn_last_index =
-                std::max(recovery.torn_last_index, header->first_index + header->entry_count - 1);
-          }
-        } else if (position.offset >= frame_end && !is_all_zeros(block.view())) {
-          recovery.torn_last_index = std::numeric_limits<LogIndex>::max();
-        }
-      }
+      SHOAL_TRY(inspect_segment({segment_id, segment_id == end.segment_id ? end.offset : 0}, end, recovery));
+      if (recovery.has_data_loss) break;
     }
     return recovery;
   }
@@ -69,6 +49,35 @@ class LogScanner {
   }
 
  private:
+  // Segments start as zeros, so any byte after `start` that is neither zero nor fill is of an invalid frame.
+  Status inspect_segment(SegmentPosition start, SegmentPosition end, LogRecovery& recovery) {
+    std::optional<FrameHeader> header;
+    bool is_incomplete = false;
+    bool has_unknown_bytes = false;
+    for (SegmentPosition position = start;; position.offset += kDiskBlockSize) {
+      SHOAL_ASSIGN(const Bytes block, read_at(position, kDiskBlockSize));
+      if (block.empty()) break;
+      if (const std::optional<FrameHeader> parsed = parse_frame_header(block.view(), position, salt_)) {
+        if (position != end) {
+          recovery = {.has_data_loss = true};
+          return {};
+        }
+        header = parsed;
+      }
+      const bool is_in_frame = header && position < header->get_end();
+      if (is_in_frame || position == start) is_incomplete |= has_fill_sector(block.view(), position, salt_);
+      if (!is_in_frame) has_unknown_bytes |= !has_only_fill_and_zeros(block.view(), position, salt_);
+    }
+    // Without a header, the unknown bytes may all be of the incomplete frame.
+    if (has_unknown_bytes && (header || !is_incomplete)) {
+      recovery.torn_last_index = std::numeric_limits<LogIndex>::max();
+    } else if (header && !is_incomplete && header->entry_count > 0) {
+      recovery.torn_last_index =
+          std::max(recovery.torn_last_index, header->first_index + header->entry_count - 1);
+    }
+    return {};
+  }
+
   // If several segments continue from one position, the newest supersedes the others.
   Status read_links(SegmentId first_segment_id) {
     for (const SegmentId segment_id : segment_ids_) {
@@ -85,6 +94,8 @@ class LogScanner {
     const std::optional<FrameHeader> header = parse_frame_header(block.view(), position, salt_);
     if (!header) return std::optional<Frame>();
     SHOAL_ASSIGN(const Bytes content, read_at(position, header->frame_size));
+    // No checksum covers the padding. A frame that is kept may be acknowledged, so it must lack that proof.
+    if (has_fill_sector(content.view(), position, salt_)) return std::optional<Frame>();
     Result<Frame> frame = parse_frame(content, *header);
     return frame ? std::optional(*std::move(frame)) : std::nullopt;
   }

@@ -1,7 +1,8 @@
 // Scans the log from a recovery point after a restart.
 //
 // A frame is written only after the previous one is synced. An invalid frame is therefore damage to synced
-// data if a valid frame header follows it. Otherwise it may be either that or a torn write.
+// data if a valid frame header follows it. Otherwise it is a torn write if it still has a sector of the fill
+// pattern, and may be either if it has none.
 #pragma once
 
 #include <span>

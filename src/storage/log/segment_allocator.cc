@@ -8,11 +8,10 @@
 namespace shoal::storage {
 namespace {
 
-// A sync of blocks that were written before needs no extent update, which lowers its latency. Writing them
+// A frame within the fill needs one sync, and no extent update. Writing its blocks
 // twice only pays while frames are small (journal/library-latency.md). They grow when the disk is saturated.
-constexpr std::uint64_t kMaxZeroFillMeanFrameBytes = 32 * kKiB;
+constexpr std::uint64_t kMaxSmallMeanFrameBytes = 32 * kKiB;
 constexpr std::uint64_t kAveragedFrameCount = 16;
-constexpr std::uint64_t kZeroFillBytes = 128 * kKiB;
 
 constexpr std::uint64_t kIntervalsPerSegment = 4;
 constexpr std::uint64_t kStoredBytesPerBaseSize = 256;
@@ -76,24 +75,20 @@ SegmentPosition SegmentAllocator::begin_frame() {
   if (spare_ && (is_replacing_ || offset_ >= std::max(active_.size, context_.options.min_segment_bytes))) {
     active_ = *std::exchange(spare_, std::nullopt);
     offset_ = 0;
-    zero_fill_end_ = 0;
+    fill_end_ = 0;
     is_replacing_ = false;
   }
   return {active_.id, offset_};
 }
 
-std::uint64_t SegmentAllocator::plan_zero_fill(std::uint64_t estimated_frame_size) {
-  if (offset_ + estimated_frame_size < zero_fill_end_ || mean_frame_bytes_ > kMaxZeroFillMeanFrameBytes ||
-      estimated_frame_size > kZeroFillBytes / 2) {
-    return 0;
-  }
-  const std::uint64_t write_size =
-      std::min(align_up(estimated_frame_size) + kZeroFillBytes, align_down(get_preallocated_bytes()));
-  zero_fill_end_ = offset_ + write_size;
-  return write_size;
+FillState SegmentAllocator::get_fill_state() const {
+  return {.filled_bytes = fill_end_ - offset_,
+          .preallocated_bytes = get_preallocated_bytes(),
+          .has_small_frames = mean_frame_bytes_ <= kMaxSmallMeanFrameBytes};
 }
 
 void SegmentAllocator::finish_frame(std::uint64_t frame_size) {
+  fill_end_ = std::max(fill_end_, offset_ + get_fill_state().get_write_size(frame_size));
   offset_ += frame_size;
   mean_frame_bytes_ = (mean_frame_bytes_ * (kAveragedFrameCount - 1) + frame_size) / kAveragedFrameCount;
   current_interval_bytes_ += frame_size;

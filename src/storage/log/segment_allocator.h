@@ -6,6 +6,7 @@
 
 #include "storage/blob/blob_catalog.h"
 #include "storage/engine_context.h"
+#include "storage/log/log_fill.h"
 #include "storage/log/segment_files.h"
 
 namespace shoal::storage {
@@ -27,13 +28,9 @@ class SegmentAllocator {
   // Returns the position of the next frame in get_file(). Call finish_frame before the next call.
   SegmentPosition begin_frame();
   [[nodiscard]] const std::shared_ptr<File>& get_file() const { return active_.file; }
-  // The preallocated bytes from that position on.
-  [[nodiscard]] std::uint64_t get_preallocated_bytes() const {
-    return active_.size - std::min(offset_, active_.size);
-  }
-  // Returns the size to which the write of that frame is extended with zeros, for later frames to overwrite.
-  // It is 0 or at most get_preallocated_bytes(). No later frame may start before this write has completed.
-  std::uint64_t plan_zero_fill(std::uint64_t estimated_frame_size);
+  // Describes the segment from that position on.
+  [[nodiscard]] FillState get_fill_state() const;
+  // Requires that the frame was written as get_fill_state() requires.
   void finish_frame(std::uint64_t frame_size);
 
   // Call once per reclaim_interval. While the load is low, replaces an oversized or mostly dead segment,
@@ -52,6 +49,9 @@ class SegmentAllocator {
   [[nodiscard]] bool should_wait_for_space(std::uint64_t frame_size) const;
 
  private:
+  [[nodiscard]] std::uint64_t get_preallocated_bytes() const {
+    return active_.size - std::min(offset_, active_.size);
+  }
   // The size of segments at a low write rate. It grows with the stored bytes, to bound the file count.
   [[nodiscard]] std::uint64_t get_base_size() const;
   [[nodiscard]] bool is_oversized(const WritableSegment& segment) const;
@@ -63,7 +63,7 @@ class SegmentAllocator {
   BlobCatalog& catalog_;
   WritableSegment active_;
   std::uint64_t offset_ = 0;
-  std::uint64_t zero_fill_end_ = 0;     // In the active segment.
+  std::uint64_t fill_end_ = 0;          // In the active segment.
   std::uint64_t mean_frame_bytes_ = 0;  // A moving average.
   std::optional<WritableSegment> spare_;
   SegmentId next_segment_id_;

@@ -193,28 +193,33 @@ Task<Result<Frame>> SegmentedLog::write_frame(Frame frame) {
   }
 }
 
-// A small frame goes from the event loop to the device. A large one would take the loop too long to encode,
-// and the kernel does not extend a file asynchronously.
+// A small frame within the fill goes from the event loop to the device. A large one would take the loop too
+// long to encode, and any other needs several writes.
 Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame,
                                          std::uint64_t min_ballast_size) {
   std::uint64_t byte_count = 0;
   for (const LogEntryPointer& entry : frame->entries) byte_count += get_cache_charge(*entry);
   if (allocator_.has_high_write_rate()) frame_buffer_->use_huge_pages();
   auto encode = [frame, file = allocator_.get_file(), salt = salt_, buffer = frame_buffer_,
-                 min_size = allocator_.plan_zero_fill(byte_count)] {
-    const std::size_t size = encode_frame(*frame, salt, *buffer, min_size).size();
-    return SyncedWrite{file, frame->header.position.offset, buffer->get_bytes(size)};
+                 fill = allocator_.get_fill_state()] {
+    const std::size_t size = encode_frame(*frame, salt, *buffer, fill).size();
+    const FrameHeader& header = frame->header;
+    return plan_frame_writes({file, header.position.offset, buffer->get_bytes(size)}, header.frame_size,
+                             fill.filled_bytes, header.position.segment_id, salt);
   };
-  const auto run_write = [&disk = context_.disk, min_ballast_size](const SyncedWrite& write) {
-    return write_with_emergency_space(disk, write, min_ballast_size);
+  const auto run_writes = [&disk = context_.disk, min_ballast_size](std::span<const SyncedWrite> writes) {
+    for (const SyncedWrite& write : writes) {
+      if (Status status = write_with_emergency_space(disk, write, min_ballast_size); !status) return status;
+    }
+    return Status();
   };
   if (byte_count > kMaxEventLoopFrameBytes)
-    return context_.run_on_disk(DiskQueue::kLog, [run_write, encode] { return run_write(encode()); });
-  SyncedWrite write = encode();
-  if (write.content.size() > allocator_.get_preallocated_bytes())
-    return context_.run_on_disk(DiskQueue::kLog, [run_write, write] { return run_write(write); });
+    return context_.run_on_disk(DiskQueue::kLog, [run_writes, encode] { return run_writes(encode()); });
+  std::vector<SyncedWrite> writes = encode();
+  if (writes.size() > 1)
+    return context_.run_on_disk(DiskQueue::kLog, [run_writes, writes] { return run_writes(writes); });
   const Promise<Status> promise(context_.loop);
-  context_.disk.submit_synced_write(std::move(write),
+  context_.disk.submit_synced_write(std::move(writes.front()),
                                     [promise](Status status) { promise.set_value(std::move(status)); });
   return promise.get_future();
 }

@@ -5,7 +5,6 @@ They are ext4 with a journal. unjournaled-ext4-is-refused covers the other kind.
 # Properties: seconds=100 needs=loop
 import fcntl
 import itertools
-import json
 import os
 import random
 import signal
@@ -58,12 +57,8 @@ def cut_power(cluster):
         run_command("mount", "-o", "loop", path + ".img", path)
 
 
-def accept_torn_frames(cluster):
-    """Gives the consent that two torn frames need, and confirms no disk. Returns True once no group waits."""
-    groups = json.loads(cluster.run_admin("confirm-disks", "--dry-run", "--json", is_quiet=True).stdout)["groups"]
-    if groups and all(not group["absent"] and not group["error"] for group in groups):
-        cluster.run_admin("confirm-disks", "--accept-data-loss")
-    return not groups and any(server.get("leader") for server in cluster.get_counters().get("servers", []))
+def has_leader(cluster):
+    return any(server.get("leader") for server in cluster.get_counters().get("servers", []))
 
 
 def restart_stopped_members(cluster):
@@ -98,7 +93,7 @@ def check_files():
             thread.join()
         for name in cluster.server_names:
             cluster[name].start()
-        require_within(lambda: accept_torn_frames(cluster), 60, "an election")
+        require_within(lambda: has_leader(cluster), 60, "an election")
         client = cluster.connect_client()
         for path, size in sizes.items():
             if (result := client.read_file(path, size + 1)) != make_content(path, size):

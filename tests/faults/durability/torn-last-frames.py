@@ -1,4 +1,4 @@
-"""A power loss leaves the last log write of every member without its first sector. The set must need no revival.
+"""After a power loss, the first sector of every member's last log write is zeros. The set must need no revival.
 
 `confirm-disks` must suffice. With --absent, one member stays down.
 """

@@ -38,7 +38,6 @@ void Group::start(Server& server) {
   server.replica->start(*server.state_machine);
   server.member_id = server.get_status().member_id();
   process.get_loop().get_logger().info("test: started: member_id={}", server.member_id);
-  if (accepts_torn_frames) SHOAL_CHECK(server.replica->accept_torn_frame(server.member_id));
   if (on_start) on_start(server);
 }
 

@@ -68,7 +68,6 @@ class Group {
   ReplicaOptions replica_options;
   StorageOptions storage_options;
   std::function<void(Server&)> on_start;
-  bool accepts_torn_frames = true;  // An administrator gives that consent at each start.
   std::deque<Server> servers;
   simulator::Simulation simulation;
 

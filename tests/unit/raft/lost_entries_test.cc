@@ -147,7 +147,6 @@ TEST_F(LostEntriesTest, DamagedLastFrameIsReportedUntilTheThirdMemberReturns) {
 }
 
 TEST_F(LostEntriesTest, TwoDamagedLastFramesNeedConsentAndEveryMember) {
-  group.accepts_torn_frames = false;
   damage_last_frame(erase_sector);
   simulator::FileContent& content =
       leader->machine.get_disk_image().find_node("segments/1-0000000000000001")->content;

@@ -26,7 +26,7 @@ TEST_F(EngineLogTest, SyncsTheEntriesOfOneIterationTogether) {
   EXPECT_EQ(engine_->get_unsynced_bytes(), 0U);
 }
 
-TEST_F(EngineLogTest, WritesZerosOnlyAfterASmallFrameAndWithinTheSegment) {
+TEST_F(EngineLogTest, WritesTheLongFillOnlyAfterASmallFrameAndWithinTheSegment) {
   constexpr std::uint64_t kSegmentBytes = 96 * kKiB;
   StorageOptions options = make_small_options();
   options.min_segment_bytes = kSegmentBytes;
@@ -34,12 +34,11 @@ TEST_F(EngineLogTest, WritesZerosOnlyAfterASmallFrameAndWithinTheSegment) {
     EngineFixture engine(simulation_, is_small ? "small-frame" : "large-frame", options);
     simulator::FileContent& segment =
         engine.get_machine().get_disk_image().find_node(fmt::format("segments/1-{:016x}", 1))->content;
-    segment.flip_bit(kSegmentBytes - 1, 0);
     const std::string content = generate(is_small ? kKiB : 80 * kKiB);
     engine.commit({{"Bkey", content}});
-    char last_byte = 0;
-    segment.read(kSegmentBytes - 1, {&last_byte, 1});
-    EXPECT_EQ(last_byte == 0, is_small);
+    std::string last_block(kDiskBlockSize, '\0');
+    segment.read(kSegmentBytes - kDiskBlockSize, last_block);
+    EXPECT_EQ(last_block != std::string(kDiskBlockSize, '\0'), is_small);
     EXPECT_EQ(segment.get_size(), kSegmentBytes);
     engine.restart();
     EXPECT_FALSE(engine->get_recovery_report().has_data_loss);
