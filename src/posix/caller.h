@@ -23,6 +23,10 @@ struct Caller {
   std::function<bool()> has_capabilities;                          // Asked of uid 0. Empty: it has them.
   // True if the kernel has no id for `gid` and so ignores it, but the caller may be a member. Empty: false.
   std::function<bool(std::uint32_t gid)> may_have_unmapped_group;
+  // True if the caller's capabilities cover an inode with these ids, as in a user namespace. Empty: false.
+  std::function<bool(std::uint32_t uid, std::uint32_t gid)> has_capabilities_over;
+  // has_supplementary_group then only tells whether the caller may be a member.
+  bool has_unknown_groups = false;
   // A kernel's verdict on whether the operation keeps setuid and setgid, which takes CAP_FSETID.
   std::optional<bool> keeps_privilege_bits;
   std::uint32_t umask = 0;

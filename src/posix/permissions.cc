@@ -50,9 +50,17 @@ bool is_denied_to_unmapped_group(const Caller& caller, const Attributes& inode, 
   return !is_granted_to_user(member, inode, access_mask);
 }
 
+// Unknown groups grant access only if a kernel checks them, and cannot grant it through the squashed group 0.
+bool is_granted_to_caller(const Caller& caller, const Attributes& inode, int access_mask) {
+  if (!caller.has_unknown_groups) return is_granted_to_user(caller, inode, access_mask);
+  if (is_granted_to_user({.uid = caller.uid, .gid = caller.gid}, inode, access_mask)) return true;
+  return caller.check_scope != CheckScope::kAllInodes && is_granted_to_user(caller, inode, access_mask) &&
+         !is_granted_to_user({.uid = caller.uid, .gid = 0}, inode, access_mask);
+}
+
 bool has_access(const Caller& caller, const Attributes& inode, int access_mask) {
   if (is_denied_to_unmapped_group(caller, inode, access_mask)) return false;
-  if (!caller.needs_check(inode) || is_granted_to_user(caller, inode, access_mask)) return true;
+  if (!caller.needs_check(inode) || is_granted_to_caller(caller, inode, access_mask)) return true;
   const bool is_executable = S_ISDIR(inode.mode) || (inode.mode & (S_IXUSR | S_IXGRP | S_IXOTH)) != 0;
   return ((access_mask & X_OK) == 0 || is_executable) && caller.is_root();
 }
@@ -61,8 +69,12 @@ bool is_setgid_executable(std::uint32_t mode) { return (mode & S_ISGID) != 0 && 
 
 // Without group execution the setgid bit grants no privilege, so members of the group keep it.
 std::uint32_t get_privilege_bits(const Caller& caller, const Attributes& inode) {
-  const bool clears_group_id = (inode.mode & S_ISGID) != 0 &&
-                               ((inode.mode & S_IXGRP) != 0 || !may_set_group_id_bit(caller, inode.gid));
+  const auto may_keep_group_id = [&] {
+    return may_set_group_id_bit(caller, inode.gid) ||
+           (caller.has_capabilities_over && caller.has_capabilities_over(inode.uid, inode.gid));
+  };
+  const bool clears_group_id =
+      (inode.mode & S_ISGID) != 0 && ((inode.mode & S_IXGRP) != 0 || !may_keep_group_id());
   return (inode.mode & S_ISUID) | (clears_group_id ? S_ISGID : 0);
 }
 
@@ -149,9 +161,13 @@ Result<AttributeChanges> authorize_changes(const Caller& caller, const Attribute
       *changes.permissions &= ~S_ISGID;
     }
   }
+  const bool has_ids = changes.uid || changes.gid;
+  // A non-member may only keep the group, so it must not restore it after a concurrent change.
+  if (changes.gid == inode.gid && caller.needs_check(inode) && !caller.is_root() &&
+      !caller.is_in_group(inode.gid))
+    changes.gid.reset();
   if (changes.permissions) return changes;
   std::uint32_t cleared_bits = changes.size ? get_bits_cleared_by_write(caller, inode) : 0;
-  const bool has_ids = changes.uid || changes.gid;
   if ((has_ids || changes.is_chown) && !S_ISDIR(inode.mode)) cleared_bits = get_privilege_bits(caller, inode);
   if (cleared_bits == 0) return changes;
   // The kernel checks no permission for a chown without ids.

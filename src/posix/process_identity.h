@@ -6,7 +6,8 @@
 
 namespace shoal {
 
-// Returns the process's current identity, restricted by the `role` of its credential.
+// Returns the process's current identity, restricted by the `role` of its credential. Fails in a user
+// namespace whose ids may not be the volume's.
 Result<Caller> get_process_identity(Role role);
 
 }  // namespace shoal

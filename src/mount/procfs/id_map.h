@@ -5,12 +5,11 @@
 
 #include <cstdint>
 
+#include "posix/id_map.h"
+
 namespace shoal {
 
 struct NodeState;
-
-// The kernel reports this for a user or group that the mount's namespace does not map.
-constexpr std::uint32_t kOverflowId = 65534;
 
 bool is_mapped_uid(std::uint32_t uid);
 bool is_mapped_gid(std::uint32_t gid);

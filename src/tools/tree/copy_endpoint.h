@@ -71,6 +71,7 @@ struct ExistingFile {
   SourceFile file;
   std::uint64_t file_system_id = 0;
   bool supports_owner = false;  // A new copy would have the owner and the group of its source.
+  bool supports_setgid = true;
   bool supports_user_attributes = true;
 };
 

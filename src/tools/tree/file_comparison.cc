@@ -50,8 +50,9 @@ bool has_equal_metadata(const ExistingFile& existing, const Metadata& source) {
   const Attributes& expected = source.attributes;
   if (existing.supports_owner && (actual.uid != expected.uid || actual.gid != expected.gid)) return false;
   if (S_ISLNK(expected.mode)) return copy.symlink_target == source.symlink_target;
-  return (actual.mode & ALLPERMS) == get_copied_permissions(expected, actual.uid, actual.gid) &&
-         actual.access_acl == expected.access_acl &&
+  const std::uint32_t permissions =
+      get_copied_permissions(expected, actual.uid, actual.gid) & ~(existing.supports_setgid ? 0 : S_ISGID);
+  return (actual.mode & ALLPERMS) == permissions && actual.access_acl == expected.access_acl &&
          (!existing.supports_user_attributes || get_user_attributes(copy) == get_user_attributes(source));
 }
 
