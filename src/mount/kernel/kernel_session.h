@@ -18,6 +18,7 @@
 #include "mount/kernel/reply_queue.h"
 #include "mount/kernel/request_timer.h"
 #include "mount/mount_options.h"
+#include "mount/procfs/thread_inspector.h"
 #include "mount/watchdog/shared_requests.h"
 #include "mount/watchdog/size_reply_guard.h"
 
@@ -79,6 +80,7 @@ class KernelSession {
   std::optional<RequestReader> request_reader_;
   std::optional<SizeReplyGuard> size_reply_guard_;
   std::optional<ReplyQueue> reply_queue_;
+  ThreadInspector thread_inspector_;
   Timer batch_timer_{loop_};
   absl::flat_hash_map<std::uint64_t, PendingRequest> pending_requests_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.

@@ -38,6 +38,7 @@ RequestFlags extract_request_flags(fuse_buf& request) {
   const void* body = header + 1;
   RequestFlags flags{.node_id = header->nodeid,
                      .is_lookup = header->opcode == FUSE_LOOKUP,
+                     .is_flush = header->opcode == FUSE_FLUSH,
                      .may_be_check = header->opcode == FUSE_GETATTR || header->opcode == FUSE_GETXATTR,
                      .holds_directory_lock = std::ranges::count(kEntryChanges, header->opcode) != 0,
                      .may_be_asynchronous = header->opcode == FUSE_READ || header->opcode == FUSE_WRITE ||

@@ -14,6 +14,7 @@ constexpr std::uint64_t kAllHandlesId = 0;
 struct RequestFlags {
   std::uint64_t node_id = 0;
   bool is_lookup = false;
+  bool is_flush = false;
   bool may_be_check = false;          // A permission check sends GETATTR and GETXATTR.
   bool is_own = false;                // See Request::is_own.
   bool is_repeated = false;           // See Request::is_repeated.

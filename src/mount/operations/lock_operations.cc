@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <cerrno>
 
 #include "client/locks/handle_locks.h"
@@ -23,6 +25,11 @@ void reply_lock(Request& request, const std::optional<pb::FileLock>& lock) {
 }  // namespace
 
 Task<Status> FileSystem::test_lock(Request& request, std::uint64_t handle_id, pb::FileLock lock) {
+  request.enable_abandonment();
+  // A killed caller releases its handle, and the query needs the file's FileLocks.
+  const std::shared_ptr<OpenDescription> handle = files_.get_handle(handle_id);
+  const std::uint64_t internal_id = files_.add_internal_handle(handle->node_id, handle->inode->permissions);
+  const absl::Cleanup remove_handle = [&] { files_.remove_handle(internal_id); };
   SHOAL_CO_ASSIGN(const std::optional<pb::FileLock> conflict,
                   co_await files_.get_locks(handle_id).find_conflict(std::move(lock)));
   reply_lock(request, conflict);

@@ -72,7 +72,7 @@ Task<> PageRemover::wait_for_writeback(PageRanges pages) {
   if (is_confirmed.value_or(false)) co_return;
   co_await wait_for_sent_writeback(pages);
   // After a disconnection, the caller reports the loss.
-  if (!is_confirmed || !file_.allows_writable_mapping() || !file_.kernel.is_connected()) co_return;
+  if (is_confirmed != false || !file_.allows_writable_mapping() || !file_.kernel.is_connected()) co_return;
   file_.loop.get_logger().warn("cannot check inode {} for writeback; its unsynced stores count as lost",
                                file_.inode_id);
   file_.lease->record_failed_writeback();

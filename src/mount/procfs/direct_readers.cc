@@ -3,34 +3,31 @@
 #include <fmt/format.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "mount/procfs/address_space.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/thread_activity.h"
+#include "mount/procfs/thread_inspector.h"
 #include "mount/procfs/thread_status.h"
 #include "mount/procfs/write_call_count.h"
 
 namespace shoal {
 namespace {
 
-std::set<pid_t> list_process_threads(const std::set<pid_t>& thread_ids) {
-  std::set<pid_t> all_thread_ids;
-  for (const pid_t thread_id : thread_ids) {
-    if (!is_visible_in_proc(thread_id) || all_thread_ids.contains(thread_id)) continue;
-    std::error_code error;
-    for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", thread_id), error), end;
-         thread != end; thread.increment(error))
-      all_thread_ids.insert(std::stoi(thread->path().filename()));
-  }
-  return all_thread_ids;
+std::vector<pid_t> list_process_threads(pid_t thread_id) {
+  std::vector<pid_t> thread_ids;
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", thread_id), error), end;
+       thread != end; thread.increment(error))
+    thread_ids.push_back(std::stoi(thread->path().filename()));
+  return thread_ids;
 }
 
-}  // namespace
-
-std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id) {
+std::vector<DirectReader> select_direct_readers(const std::vector<pid_t>& thread_ids, FileId mapped_file_id) {
   std::vector<DirectReader> readers;
-  for (const pid_t thread_id : list_process_threads(thread_ids)) {
+  for (const pid_t thread_id : thread_ids) {
     if (!may_be_in_direct_io(thread_id)) continue;
     // read_system_call_text would keep a descriptor for each thread.
     std::string text;
@@ -41,6 +38,22 @@ std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids,
       continue;
     const DirectReader reader{thread_id, *call, read_read_call_count(thread_id)};
     if (reader.read_call_count && is_read_in_progress(reader)) readers.push_back(reader);
+  }
+  return readers;
+}
+
+}  // namespace
+
+std::vector<DirectReader> list_direct_readers(const std::set<pid_t>& thread_ids, FileId mapped_file_id) {
+  std::vector<DirectReader> readers;
+  std::set<pid_t> inspected_ids;
+  for (const pid_t thread_id : thread_ids) {
+    if (!is_visible_in_proc(thread_id) || inspected_ids.contains(thread_id)) continue;
+    const std::vector<pid_t> sibling_ids = list_process_threads(thread_id);
+    inspected_ids.insert(sibling_ids.begin(), sibling_ids.end());
+    const auto select_readers = std::bind_front(select_direct_readers, sibling_ids, mapped_file_id);
+    std::ranges::copy(ThreadInspector::inspect_thread(thread_id, select_readers),
+                      std::back_inserter(readers));
   }
   return readers;
 }

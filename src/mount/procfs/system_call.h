@@ -53,7 +53,8 @@ enum class AcceptedAbi : std::uint8_t { kNative, kAny };
 FileId get_descriptor_file_id(pid_t thread_id, int descriptor);
 std::optional<std::uint64_t> find_descriptor_position(pid_t thread_id, int descriptor);
 
-// Returns the content of /proc/ID/syscall, which is valid until this thread's next call.
+// Returns the content of /proc/ID/syscall, which is valid until this thread's next call. It is empty for
+// a thread that is untraceable, or blocked in execve.
 std::string_view read_system_call_text(pid_t thread_id);
 std::optional<SystemCall> parse_system_call(std::string_view text, AcceptedAbi abi = AcceptedAbi::kNative);
 // Returns no value without permission to trace the thread, or if it has not gone to sleep within `timeout`.

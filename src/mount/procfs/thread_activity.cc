@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/runtime/async.h"
+#include "mount/procfs/thread_inspector.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -15,9 +16,11 @@ constexpr Duration kCpuTimeCheckPeriod = 1ms;
 
 // The result is empty for a runnable thread, and for one that the mount may not trace.
 std::string read_sleeping_function(pid_t thread_id) {
-  std::string function_name;
-  std::ifstream(make_thread_file_path(thread_id, "wchan")) >> function_name;
-  return function_name == "0" ? "" : function_name;
+  return ThreadInspector::inspect_thread(thread_id, [thread_id] {
+    std::string function_name;
+    std::ifstream(make_thread_file_path(thread_id, "wchan")) >> function_name;
+    return function_name == "0" ? "" : function_name;
+  });
 }
 
 }  // namespace

@@ -2,18 +2,21 @@
 
 #include <fstream>
 
+#include "mount/procfs/thread_inspector.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
 namespace {
 
 std::optional<std::uint64_t> read_io_counter(pid_t thread_id, std::string_view expected_label) {
-  std::ifstream counters(make_thread_file_path(thread_id, "io"));
-  std::uint64_t count = 0;
-  for (std::string label; counters >> label >> count;) {
-    if (label == expected_label) return count;
-  }
-  return std::nullopt;
+  return ThreadInspector::inspect_thread(thread_id, [=]() -> std::optional<std::uint64_t> {
+    std::ifstream counters(make_thread_file_path(thread_id, "io"));
+    std::uint64_t count = 0;
+    for (std::string label; counters >> label >> count;) {
+      if (label == expected_label) return count;
+    }
+    return std::nullopt;
+  });
 }
 
 }  // namespace
