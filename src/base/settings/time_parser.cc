@@ -23,31 +23,54 @@ bool parse_fields(const std::string& text, const std::string& format, std::tm& f
   return true;
 }
 
-// Absent for a day or a local time that does not exist.
-std::optional<std::time_t> to_seconds(const std::tm& fields, bool has_zone) {
+// `normalized` is the result of mktime or timegm, which change a day or a time that does not exist.
+bool has_same_time(const std::tm& normalized, const std::tm& fields) {
+  return normalized.tm_mday == fields.tm_mday && normalized.tm_hour == fields.tm_hour &&
+         normalized.tm_min == fields.tm_min && normalized.tm_sec == fields.tm_sec;
+}
+
+std::optional<std::time_t> convert_zoned_time(const std::tm& fields) {
   std::tm normalized = fields;
-  normalized.tm_isdst = -1;
-  const std::time_t seconds = has_zone ? ::timegm(&normalized) - fields.tm_gmtoff : std::mktime(&normalized);
-  if (normalized.tm_mday != fields.tm_mday || normalized.tm_hour != fields.tm_hour) return std::nullopt;
-  return seconds;
+  const std::time_t seconds = ::timegm(&normalized) - fields.tm_gmtoff;
+  return has_same_time(normalized, fields) ? std::optional(seconds) : std::nullopt;
+}
+
+// A time occurs twice when daylight saving time ends. Prefers the last occurrence until `now`.
+std::optional<std::time_t> convert_local_time(const std::tm& fields, std::time_t now) {
+  std::optional<std::time_t> result;
+  for (const int is_daylight_saving_time : {1, 0}) {
+    std::tm normalized = fields;
+    normalized.tm_isdst = is_daylight_saving_time;
+    const std::time_t seconds = std::mktime(&normalized);
+    if (has_same_time(normalized, fields) &&
+        (!result || std::pair(seconds <= now, seconds) > std::pair(*result <= now, *result)))
+      result = seconds;
+  }
+  return result;
+}
+
+// A day can have 23 or 25 hours, so this counts in the calendar.
+std::tm get_local_day(std::time_t now, int days_ago) {
+  std::tm fields = {};
+  ::localtime_r(&now, &fields);
+  fields.tm_mday -= days_ago;
+  ::timegm(&fields);
+  return fields;
 }
 
 std::optional<std::time_t> parse_seconds(const std::string& text, std::time_t now) {
   if (std::time_t seconds = 0; text.starts_with('@') && absl::SimpleAtoi(text.substr(1), &seconds))
     return seconds;
   for (const std::string time_format : {"%H:%M:%S", "%H:%M"}) {
-    for (const std::time_t day : {now, now - 24h / 1s}) {
-      std::tm fields = {};
-      if (!parse_fields(text, time_format, *::localtime_r(&day, &fields))) break;
-      if (const auto seconds = to_seconds(fields, /*has_zone=*/false); !seconds || *seconds <= now)
-        return seconds;
+    for (const int days_ago : {0, 1}) {
+      std::tm fields = get_local_day(now, days_ago);
+      if (!parse_fields(text, time_format, fields)) break;
+      if (const auto seconds = convert_local_time(fields, now); !seconds || *seconds <= now) return seconds;
     }
     for (const std::string date_format : {"%Y-%m-%d ", "%Y-%m-%dT"}) {
       std::tm fields = {};
-      if (parse_fields(text, date_format + time_format, fields))
-        return to_seconds(fields, /*has_zone=*/false);
-      if (parse_fields(text, date_format + time_format + " %z", fields))
-        return to_seconds(fields, /*has_zone=*/true);
+      if (parse_fields(text, date_format + time_format, fields)) return convert_local_time(fields, now);
+      if (parse_fields(text, date_format + time_format + " %z", fields)) return convert_zoned_time(fields);
     }
   }
   return std::nullopt;

@@ -41,6 +41,25 @@ Result<SnapshotEpoch> find_named_epoch(const pb::SnapshotCatalog& catalog, const
   return make_error(ErrorCode::kNotFound, "the project has no snapshot \"{}\"", escape_name(name));
 }
 
+// The wall time that passed without the home's uptime until `mark`, apart from a constant.
+Duration get_skipped_time(const pb::ClockMark& mark) {
+  return Duration(mark.timestamp() - mark.clock_offset() - mark.uptime());
+}
+
+// Between two marks, the home was down or its clock jumped ahead. The epochs in between are those of the
+// skipped times only if it was down, and then no later mark takes the skipped time back.
+bool is_in_clock_jump(const pb::SnapshotCatalog& catalog, int mark_index, Timestamp timestamp) {
+  if (mark_index + 1 == catalog.marks_size()) return false;
+  const pb::ClockMark& mark = catalog.marks(mark_index);
+  const pb::ClockMark& next_mark = catalog.marks(mark_index + 1);
+  return timestamp > mark.timestamp() + (next_mark.uptime() - mark.uptime()) &&
+         std::any_of(catalog.marks().begin() + mark_index + 2, catalog.marks().end(),
+                     [&](const pb::ClockMark& later_mark) {
+                       return later_mark.clock_offset() != next_mark.clock_offset() &&
+                              get_skipped_time(later_mark) < get_skipped_time(next_mark);
+                     });
+}
+
 // After a wall clock has been set back, a time selects its last occurrence.
 Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int64_t time,
                                     Duration current_time) {
@@ -49,10 +68,19 @@ Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int
     return make_error(ErrorCode::kInvalidArgument, "{} is in the future: the servers' time is {}",
                       format_file_time(time), format_file_time(current_time.count()));
   }
-  for (auto mark = catalog.marks().rbegin(); mark != catalog.marks().rend() && time > 0; ++mark) {
-    const Timestamp timestamp = time + mark->clock_offset();
-    if (timestamp >= mark->timestamp() && timestamp >= get_epoch_end(catalog.horizon()))
-      return get_snapshot_epoch(timestamp) - 1;
+  for (int index = catalog.marks_size() - 1; index >= 0 && time > 0; --index) {
+    const pb::ClockMark& mark = catalog.marks(index);
+    const Timestamp timestamp = time + mark.clock_offset();
+    if (timestamp < mark.timestamp() || timestamp < get_epoch_end(catalog.horizon())) continue;
+    if (!is_in_clock_jump(catalog, index, timestamp)) return get_snapshot_epoch(timestamp) - 1;
+    const pb::ClockMark& next_mark = catalog.marks(index + 1);
+    return make_error(
+        ErrorCode::kOutOfRange,
+        "the servers' clocks skipped {}: they jumped from {} to {}, and were set back later. Select the time "
+        "that they showed",
+        format_file_time(time),
+        format_file_time((get_skipped_time(mark) + Duration(next_mark.uptime())).count()),
+        format_file_time(static_cast<std::int64_t>(next_mark.timestamp() - next_mark.clock_offset())));
   }
   return make_error(ErrorCode::kOutOfRange, "{} is before the undo window, which starts at {}",
                     format_file_time(time), format_file_time(get_undo_window_start(catalog)));
@@ -117,8 +145,17 @@ Task<Status> set_snapshot_policy(Router& router, InodeId project_id, pb::ChangeS
   const bool needs_history = policy.undo_window() != 0 || !policy.schedules().empty();
   pb::ChangeSnapshots change;
   *change.mutable_policy() = std::move(policy);
-  if (needs_history)
+  if (needs_history) {
+    // Every set already keeps the history for a window or a schedule that is on.
+    SHOAL_CO_ASSIGN(const pb::SnapshotCatalog catalog, co_await fetch_snapshot_catalog(router, project_id));
+    if ((change.policy().undo_window() == 0 || catalog.undo_window() != 0) &&
+        (change.policy().schedules().empty() || !catalog.schedules().empty())) {
+      change.set_prepared_at(catalog.created_at());
+      const Status status = to_status(co_await send_change(router, project_id, change));
+      if (status.code() != ErrorCode::kConflict) co_return status;
+    }
     co_return to_status(co_await send_prepared_change(router, project_id, std::move(change)));
+  }
   // The end of a policy needs only the home, and no catalog.
   change.set_prepared_at(UINT64_MAX);
   const Status status = to_status(co_await send_change(router, project_id, std::move(change)));

@@ -38,7 +38,16 @@ bool is_near_full(const pb::ServerStatus& server) {
          server.available_bytes() < server.server().capacity_bytes() / 100 * kNearFullAvailablePercent;
 }
 
-Json to_json(const pb::SetStatus& set) {
+// Only the store has the sizes of sets and servers.
+Json get_size_json(const pb::ClusterStatus& status, std::uint64_t size) {
+  return is_store_available(status) ? Json(size) : Json();
+}
+
+std::string format_stored_size(const pb::ClusterStatus& status, std::uint64_t size) {
+  return is_store_available(status) ? format_rounded_size(size) : "unknown";
+}
+
+Json to_json(const pb::ClusterStatus& status, const pb::SetStatus& set) {
   Json names = Json::array();
   for (const pb::MemberStatus& member : set.members()) names.push_back(member.member().name());
   return {{"id", set.id()},
@@ -51,11 +60,11 @@ Json to_json(const pb::SetStatus& set) {
           {"disputed", set.is_disputed()},
           {"draining", set.is_draining()},
           {"shares_failure_domain", set.shares_failure_domain()},
-          {"stored_bytes", set.stored_bytes()},
-          {"capacity_bytes", set.capacity_bytes()}};
+          {"stored_bytes", get_size_json(status, set.stored_bytes())},
+          {"capacity_bytes", get_size_json(status, set.capacity_bytes())}};
 }
 
-Json to_json(const pb::ServerStatus& server) {
+Json to_json(const pb::ClusterStatus& status, const pb::ServerStatus& server) {
   Json json{{"name", server.server().name()},
             {"address", server.server().address()},
             {"failure_domain", server.server().failure_domain()},
@@ -66,9 +75,9 @@ Json to_json(const pb::ServerStatus& server) {
             {"near_full", is_near_full(server)},
             {"clock_offset_ms", server.clock_offset_ms()},
             {"layout_version", server.layout_version()},
-            {"stored_bytes", server.stored_bytes()},
-            {"available_bytes", server.available_bytes()},
-            {"capacity_bytes", server.server().capacity_bytes()}};
+            {"stored_bytes", get_size_json(status, server.stored_bytes())},
+            {"available_bytes", get_size_json(status, server.available_bytes())},
+            {"capacity_bytes", get_size_json(status, server.server().capacity_bytes())}};
   json.update(get_diagnostics_json(server.diagnostics()));
   return json;
 }
@@ -124,7 +133,7 @@ std::string format_member(const pb::SetStatus& set, const pb::MemberStatus& memb
   return member.is_rejoining() ? name + "(rejoining)" : name;
 }
 
-void print_sets(const std::vector<const pb::SetStatus*>& sets) {
+void print_sets(const pb::ClusterStatus& status, const std::vector<const pb::SetStatus*>& sets) {
   std::vector<TableRow> rows{{"SET", "HEALTH", "SLOTS", "STORED", "SERVERS (* leader)"}};
   for (const pb::SetStatus* set : sets) {
     std::vector<std::string> members;
@@ -132,7 +141,7 @@ void print_sets(const std::vector<const pb::SetStatus*>& sets) {
     rows.push_back({std::to_string(set->id()),
                     get_name(set->health()) + (set->is_draining() ? ",draining" : ""),
                     std::to_string(set->slot_count()),
-                    set->leader_name().empty() ? "unknown" : format_rounded_size(set->stored_bytes()),
+                    set->leader_name().empty() ? "unknown" : format_stored_size(status, set->stored_bytes()),
                     fmt::format("{}", fmt::join(members, " "))});
   }
   print_table(rows);
@@ -179,7 +188,7 @@ void print_least_healthy_sets(const pb::ClusterStatus& status, std::size_t print
   }
   if (sets.empty()) return;
   fmt::print("\n");
-  print_sets(sets);
+  print_sets(status, sets);
   if (is_truncated) fmt::print("--sets lists all {} sets.\n", status.sets_size());
 }
 
@@ -204,9 +213,9 @@ std::string get_health_name(const pb::ClusterStatus& status) {
 
 Json to_json(const pb::ClusterStatus& status) {
   Json sets = Json::array();
-  for (const pb::SetStatus& set : status.sets()) sets.push_back(to_json(set));
+  for (const pb::SetStatus& set : status.sets()) sets.push_back(to_json(status, set));
   Json servers = Json::array();
-  for (const pb::ServerStatus& server : status.servers()) servers.push_back(to_json(server));
+  for (const pb::ServerStatus& server : status.servers()) servers.push_back(to_json(status, server));
   Json json{{"health", get_health_name(status)},
             {"config_version", status.config_version()},
             {"layout_version", status.layout_version()},
@@ -255,7 +264,7 @@ void print_status_summary(const pb::ClusterStatus& status) {
   print_least_healthy_sets(status, rows.size());
 }
 
-void print_set_table(const pb::ClusterStatus& status) { print_sets(list_sets(status)); }
+void print_set_table(const pb::ClusterStatus& status) { print_sets(status, list_sets(status)); }
 
 void print_server_table(const pb::ClusterStatus& status) {
   std::vector<TableRow> rows{
@@ -265,7 +274,8 @@ void print_server_table(const pb::ClusterStatus& status) {
     rows.push_back(
         {server.server().name(), server.server().address(), server.server().failure_domain(),
          get_name(server.state()), server.set_id() == 0 ? "-" : std::to_string(server.set_id()),
-         format_rounded_size(server.stored_bytes()), format_rounded_size(server.available_bytes()),
+         format_stored_size(status, server.stored_bytes()),
+         format_stored_size(status, server.available_bytes()),
          server.is_alive() ? "up" : "down for " + format_rounded_duration(server.silence_ms() * 1ms)});
     std::ranges::move(get_diagnostics_cells(server), std::back_inserter(rows.back()));
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/common/saturation.h"
 #include "tools/tree/tree_walk.h"
 
 namespace shoal::tree {
@@ -75,7 +76,7 @@ class UsageVisitor final : public DirectoryVisitor {
     ++measurement_.progress.directory_count;
     TreeUsage& total = parent_->usage_;
     total.stored_bytes += usage_.stored_bytes;
-    total.apparent_bytes += usage_.apparent_bytes;
+    total.apparent_bytes = add_saturating(total.apparent_bytes, usage_.apparent_bytes);
     total.file_count += usage_.file_count;
     total.directory_count += usage_.directory_count;
     if (depth_ > 0 && depth_ <= measurement_.max_depth) measurement_.usages.push_back(usage_);
@@ -91,7 +92,7 @@ class UsageVisitor final : public DirectoryVisitor {
       ++usage_.file_count;
       ++measurement_.progress.file_count;
       if (!measurement_.record_link(*file)) continue;
-      usage_.apparent_bytes += file->size;
+      usage_.apparent_bytes = add_saturating(usage_.apparent_bytes, file->size);
       usage_.stored_bytes += file->size - file->hole_size;
       measurement_.progress.byte_count += file->size - file->hole_size;
     }

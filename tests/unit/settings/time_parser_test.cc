@@ -38,6 +38,15 @@ TEST_F(TimeParserTest, ParsesEachForm) {
   }
 }
 
+TEST_F(TimeParserTest, SelectsTheLastOccurrenceWhenDaylightSavingTimeEnds) {
+  // 2026-10-25 01:00:00 UTC, when the local time goes back from 03:00 to 02:00.
+  constexpr Duration kChange = 1792890000s;
+  EXPECT_EQ(*parse_time("02:30", kChange + 10min), kChange - 30min);
+  EXPECT_EQ(*parse_time("02:30", kChange + 40min), kChange + 30min);
+  EXPECT_EQ(*parse_time("2026-10-25 02:30", kNow), kChange + 30min);
+  EXPECT_EQ(*parse_time("23:45", kChange + 21h + 30min), kChange - 3h - 15min);
+}
+
 TEST_F(TimeParserTest, RefusesInvalidTimes) {
   for (const char* text : {"", "10", "25:00", "10:61", "10:00 tomorrow", "2027-01-09", "2027-02-30 10:00",
                            "2027-03-28 02:30", "9999-01-01 00:00", "@-1", "@", "ago", "soon ago"})

@@ -1,5 +1,6 @@
 #include "tools/cli/find/file_histograms.h"
 
+#include "base/common/saturation.h"
 #include "base/settings/quantity.h"
 
 namespace shoal {
@@ -26,7 +27,7 @@ FileHistograms::FileHistograms(Duration now) : now_(now) {
 void FileHistograms::Histogram::add_value(std::uint64_t value, std::uint64_t byte_count) {
   Bucket& bucket = *std::prev(std::ranges::upper_bound(buckets, value, {}, &Bucket::min_value));
   ++bucket.file_count;
-  bucket.byte_count += byte_count;
+  bucket.byte_count = add_saturating(bucket.byte_count, byte_count);
 }
 
 void FileHistograms::add_file(const Attributes& file) {

@@ -1,4 +1,5 @@
 #include "base/common/escape.h"
+#include "base/common/saturation.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/find/file_histograms.h"
 #include "tools/cli/find/find_criteria.h"
@@ -86,7 +87,7 @@ class FindCommand {
 
   void report_file(std::string_view path, const Attributes& file) {
     ++matched_file_count_;
-    matched_byte_count_ += file.size;
+    matched_byte_count_ = add_saturating(matched_byte_count_, file.size);
     if (histograms_) {
       histograms_->add_file(file);
     } else if (writer_.is_json()) {

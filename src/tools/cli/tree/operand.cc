@@ -28,6 +28,23 @@ std::map<int, MountRecord> list_mounts() {
   return parse_mount_records(text);
 }
 
+Result<std::string> read_volume_id(const std::string& path) {
+  std::array<char, 32> buffer{};
+  const ssize_t size = ::getxattr(path.c_str(), kVolumeIdAttributeName, buffer.data(), buffer.size());
+  SHOAL_TRY(tree::check_system_call(size, "read the volume id of its mount"));
+  return std::string(buffer.data(), size);
+}
+
+// True if the nearest existing ancestor of `path` is on a mount of a volume.
+bool has_ancestor_in_volume(std::filesystem::path path) {
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (const Result<std::string> volume_id = read_volume_id(path); volume_id.code() != ErrorCode::kNotFound)
+      return static_cast<bool>(volume_id);
+  }
+  return false;
+}
+
 struct KernelPath {
   tree::HostLocation location;
   bool is_mount_point = false;
@@ -46,21 +63,15 @@ Result<KernelPath> resolve_kernel_path(std::string text) {
                         path.filename() != "." && path.filename() != "..";
   FileDescriptor directory(
       ::open((has_name ? path.parent_path() : path).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
-  // It is no kNotFound, which --force ignores: the path may be one of a volume that lacks its prefix.
   if (!directory) {
+    const int error_number = errno;
+    if (error_number == ENOENT && has_ancestor_in_volume(path)) return ErrorCode::kNotFound;
+    // It is no kNotFound, which --force ignores: the path may be one of a volume that lacks its prefix.
     return make_error(ErrorCode::kInvalidArgument, "cannot resolve its directory on this host: {}; {}",
-                      std::generic_category().message(errno), kSyntaxHint);
+                      std::generic_category().message(error_number), kSyntaxHint);
   }
   return KernelPath{{std::move(directory), has_name ? path.filename().string() : std::string(tree::kOwnName)},
                     is_mount_point};
-}
-
-Result<std::string> read_volume_id(const FileDescriptor& directory) {
-  std::array<char, 32> buffer{};
-  const ssize_t size = ::getxattr(tree::get_descriptor_path(directory).c_str(), kVolumeIdAttributeName,
-                                  buffer.data(), buffer.size());
-  SHOAL_TRY(tree::check_system_call(size, "read the volume id of its mount"));
-  return std::string(buffer.data(), size);
 }
 
 }  // namespace
@@ -78,7 +89,7 @@ Result<Operand> parse_operand(const std::string& text, const std::filesystem::pa
   struct statx status = {};
   SHOAL_TRY(tree::check_system_call(
       ::statx(location.directory.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_MNT_ID, &status), "stat"));
-  const Result<std::string> volume_id = read_volume_id(location.directory);
+  const Result<std::string> volume_id = read_volume_id(tree::get_descriptor_path(location.directory));
   const std::map<int, MountRecord> mounts = list_mounts();
   const auto position = mounts.find(static_cast<int>(status.stx_mnt_id));
   if (position == mounts.end() && volume_id) {
