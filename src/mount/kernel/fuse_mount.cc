@@ -1,6 +1,11 @@
 #include "mount/kernel/fuse_mount.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
+#include <poll.h>
+#include <sys/mount.h>
+
+#include <cerrno>
 
 namespace shoal {
 
@@ -16,6 +21,23 @@ Status mount_fuse_session(const std::filesystem::path& mount_point, const std::v
   if (fuse_session_mount(session, mount_point.c_str()) == 0) return {};
   return make_error(ErrorCode::kIo, "cannot mount on {}: it takes /dev/fuse, and root or fusermount3",
                     mount_point.string());
+}
+
+void unmount_fuse_session(fuse_session* session, const MountPoint& mount_point, int flags) {
+  const auto is_connected = [session] {
+    pollfd device = {.fd = fuse_session_fd(session)};
+    return ::poll(&device, 1, 0) == 0;
+  };
+  // After an unmount, a lookup of the path could trigger an automount.
+  if (!is_connected()) return;
+  const FileDescriptor root(::open(mount_point.initial_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  // Once the connection has ended, another file system may have the same device number.
+  if (get_file_id(root.get(), "").first != mount_point.device || !is_connected()) return;
+  // Unlike the path, the descriptor cannot lead to a later mount. A process without CAP_SYS_ADMIN needs
+  // fusermount3, which libfuse runs with the path.
+  if (::umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH | flags) != 0 &&
+      errno == EPERM)
+    fuse_session_unmount(session);
 }
 
 }  // namespace shoal

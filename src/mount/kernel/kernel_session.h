@@ -40,6 +40,9 @@ class KernelSession {
   void stop_reading();
   // Call it after stop_reading(). Every further request fails, as it does once the process has exited.
   void refuse_requests();
+  // Aborts the connection first, because the unmount of a fuseblk would wait for the watchdog's reply to
+  // DESTROY.
+  void force_unmount();
   // Requests are timed only if this is called. `timer` outlives the session.
   void set_request_timer(RequestTimer& timer) { timer_ = &timer; }
 

@@ -1,6 +1,7 @@
 #include "mount/snapshot/snapshot_session.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -25,17 +26,19 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, const MountOpti
   client.describe_process(options.mount_point.string());
 
   fuse_session* session = nullptr;
+  MountPoint mount_point{.initial_path = options.mount_point};
   fuse_buf buffer = {};
   // The file system ends first, because its unfinished operations reply when they are cancelled.
   const absl::Cleanup end_session = [&] {
     std::free(buffer.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
     if (session == nullptr) return;
-    fuse_session_unmount(session);
+    unmount_fuse_session(session, mount_point);
     fuse_session_destroy(session);
   };
   SnapshotFileSystem file_system(client, reader, std::move(root), squashes_root);
   SHOAL_CO_TRY(mount_fuse_session(options.mount_point, make_fuse_options(options),
                                   SnapshotFileSystem::make_operation_table(), &file_system, session));
+  mount_point.device = get_file_id(AT_FDCWD, options.mount_point).first;
   const Promise<bool> ended(loop);
   const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(fuse_session_fd(session), [&] {
     const int size = fuse_session_receive_buf(session, &buffer);

@@ -76,6 +76,9 @@ class Watchdog {
   Status start_process(int device, dev_t file_system_device);
   // Replaces the process whenever it ends. Returns only if that fails, and the mount must then end.
   Task<Status> supervise_process(AsioEventLoop& loop);
+  // Lets the watchdog act as if the mount had ended, and returns once it has removed the pages of every
+  // entry. Call it after the last reply.
+  Task<> remove_all_pages(AsioEventLoop& loop);
   [[nodiscard]] SharedRequests& get_shared_requests() const;
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);

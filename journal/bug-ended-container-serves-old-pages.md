@@ -1,0 +1,13 @@
+# The ended mount of a container left old pages for good
+
+Found by a model that tested mappings independently: `ended-container-mount-serves-old-pages`. After `SIGTERM` to a mount that is process 1 of its PID namespace,
+up to 298 of 2,000 mappings on the host kept their old content.
+
+**Cause.** The mount leaves the removal of read-only pages to its watchdog, which starts when their socket closes. The exit of process 1 kills the watchdog.
+
+**Fix.** The mount shuts down its half of the socket, and exits only when the watchdog has shut down the other, after its removals. It cannot wait for the watchdog's exit, which waits for its own.
+
+**Tests.** The script is a race, and passed on the faulty code on a loaded machine. `mount-exits-before-page-removal` forces it by pausing the watchdog.
+
+**Not fixed:** the variant `kill`. `SIGKILL` to process 1 ends every process that could act (`zap_pid_ns_processes`), and `fuse_abort_conn` drops no pages.
+A first process that only forks and waits would cover a crash or an OOM kill of the serving process, but not that signal. It is not built.

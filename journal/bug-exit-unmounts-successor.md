@@ -1,0 +1,18 @@
+# An exiting mount unmounted its successor
+
+Found by a model that tested the mount independently: `sigterm-unmounts-other-mount`. After `umount --lazy` and a new mount at the same path, `SIGTERM` to the old process detached the new one.
+Jobs then wrote and synced their results in the local directory below, without an error.
+
+**Cause.** While the connection is alive, libfuse unmounts whatever is at the initial path. The forced unmount without a watchdog, and the mount of a snapshot, did the same.
+
+**Fix.** All three call `unmount_fuse_session`. It opens the path with `O_PATH`, checks the device number and then that the connection is alive, and unmounts through the descriptor.
+It leaves the file system's other paths, such as a container's bind mount: their users get `ENOTCONN`, not an empty local directory.
+
+**Failed attempt.** The first version compared the device with `statx` on the path, and then let libfuse unmount. A second model broke it twice.
+
+| Find | Cause |
+|---|---|
+| `snapshot-sigterm-unmounts-other-mount` | The snapshot's session had its own copy of the code |
+| An automounted volume was mounted again after every unmount | Unlike `stat`, `statx` triggers an automount. The path is now resolved only while the connection is alive, and `O_PATH` triggers none |
+
+**Not fixed.** A mount without `CAP_SYS_ADMIN` needs `fusermount3`, which takes only a path. A successor that appears in the milliseconds between the check and that program's call is still unmounted.
