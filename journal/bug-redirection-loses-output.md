@@ -33,6 +33,18 @@ Safer buffering was tried first, and cannot keep the promise:
 
 Even with a mark, the program would exit with 0. `redirection-loses-output-under-faults.write-behind` shows these cases as an expected failure.
 
+## The guards of the option
+
+| Long-standing shortage | Mistake | Rule |
+|---|---|---|
+| A project that other sets have filled | The leader answered from a status of any age, and from none | Without a current status, the project counts as nearly full |
+| The set of a later chunk | The client knew only the sets that it had changed in the last 10 s, and replies to `WriteChunk` never had the flag | A write beyond the first chunk is buffered only within 2 s of a survey of all sets that found none nearly full |
+
+The first attempt at the second rule required a recent reply from each chunk's own set. With many sets that writes most new chunks through, and a client buffered nothing for a set that had just gone down,
+which `killed-mount-leaves-partial-write` and `library-lock-does-not-sync` need. The survey is that of `statfs`, so its cost does not grow with the number of clients. A streaming client sends one request a second for it.
+A write first waited for the survey and then checked the age of its inode's last report, which a slow survey had outdated. That age now counts up to the write's arrival.
+A set that is both full and down still counts as free if it has never answered the surveying leader.
+
 ## Cost
 
 On tmpfs, medians of 3: writes of 80 bytes take 26 times as long, of 8 KiB 13 times, and of 1 MiB 1.5 times. A publish is unchanged. `write-behind.md` has about 45 times for 8 KiB on a disk.

@@ -2,6 +2,7 @@
 #include "c_api/buffer_transfer.h"
 #include "c_api/file_handle.h"
 #include "client/data/append_limit.h"
+#include "client/data/writeback_errors.h"
 #include "client/file_status.h"
 #include "client/locks/lock_conversion.h"
 
@@ -101,7 +102,11 @@ extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_writable(file));
     SHOAL_TRY(check_not_negative("length", length));
-    return file->client.run_task([&](Volume& volume) { return volume.truncate_file(file->inode, length); });
+    return file->client.run_task([&](Volume& volume) -> Task<Status> {
+      // An extension would put zeros in the place of lost writes.
+      SHOAL_CO_TRY(co_await file->file->sync_writes());
+      co_return co_await volume.truncate_file(file->inode, length);
+    });
   });
 }
 
@@ -153,7 +158,13 @@ extern "C" int shoal_fsync(shoal_file* file) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
-      SHOAL_CO_TRY(co_await file->file->sync_writes());
+      const Status synced = co_await file->file->sync_writes();
+      // `synced` has the losses since the open. Any earlier one is reported once.
+      WritebackErrors& errors = volume.get_client().get_writeback_errors();
+      WritebackErrors::Cursor cursor;
+      const Status unreported = errors.take_error(file->inode.inode_id, cursor);
+      errors.remove_reported_error(file->inode.inode_id);
+      SHOAL_CO_TRY(synced ? unreported : synced);
       const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
       co_return co_await locks->confirm_locks();
     });

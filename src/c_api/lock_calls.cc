@@ -26,14 +26,19 @@ Result<pb::FileLock> make_range_lock(const shoal_file* file, int type, off_t off
 
 Status change_lock(shoal_file& handle, int type, pb::FileLock lock, int timeout_ms) {
   lock.set_handle_id(handle.get_lock_owner_id());
-  Status status = handle.client.run_task([&](Volume& volume) {
-    FileLocks& locks = get_locks(volume, handle);
-    if (type == F_UNLCK) return locks.unlock(lock);
+  Status status = handle.client.run_task([&](Volume& volume) -> Task<Status> {
     const EventLoop& loop = handle.client.thread.get_loop();
     std::function<bool()> has_timed_out;
     const MonotonicTime deadline = timeout_ms < 0 ? MonotonicTime::max() : loop.now() + timeout_ms * 1ms;
     if (timeout_ms != 0) has_timed_out = [&loop, deadline] { return loop.now() >= deadline; };
-    return acquire_handle_lock(locks, lock, std::move(has_timed_out), deadline);
+    const Status synced = co_await handle.file->sync_writes();
+    FileLocks& locks = get_locks(volume, handle);
+    if (type == F_UNLCK) {
+      const Status released = co_await locks.unlock(lock);
+      co_return synced ? released : synced;
+    }
+    SHOAL_CO_TRY(synced);
+    co_return co_await acquire_handle_lock(locks, lock, std::move(has_timed_out), deadline);
   });
   if (status.code() != ErrorCode::kWouldBlock && status.code() != ErrorCode::kInterrupted) return status;
   return make_error(ErrorCode::kWouldBlock, "another owner holds a conflicting lock: timeout_ms={}",

@@ -6,18 +6,11 @@
 namespace shoal::c_api {
 namespace {
 
-template <typename T>
-Task<T> run_after_writes(Volume& volume, Task<T> task) {
-  co_await volume.get_client().drain_writes();
-  co_return co_await task;
-}
-
 Status get_file_status(shoal_client* client, const char* path, LastSymlink last_symlink,
                        struct stat* status) {
   SHOAL_TRY(check_not_null({{"client", client}, {"path", path}, {"status", status}}));
-  SHOAL_ASSIGN(const Attributes inode, client->run_path_task([&](Volume& volume) {
-    return run_after_writes(volume, volume.get_status(path, last_symlink));
-  }));
+  SHOAL_ASSIGN(const Attributes inode,
+               client->run_path_task([&](Volume& volume) { return volume.get_status(path, last_symlink); }));
   *status = to_stat(inode);
   return {};
 }
@@ -87,17 +80,15 @@ extern "C" int shoal_rename(shoal_client* client, const char* old_path, const ch
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"old_path", old_path}, {"new_path", new_path}}));
     SHOAL_ASSIGN(const RenameMode mode, parse_rename_flags(flags));
-    return client->run_path_task([&](Volume& volume) {
-      return run_after_writes(volume, volume.rename_entry(old_path, new_path, mode));
-    });
+    return client->run_path_task(
+        [&](Volume& volume) { return volume.rename_entry(old_path, new_path, mode); });
   });
 }
 
 extern "C" int shoal_link(shoal_client* client, const char* old_path, const char* new_path) {
   return run_call([&]() -> Status {
     SHOAL_TRY(check_not_null({{"client", client}, {"old_path", old_path}, {"new_path", new_path}}));
-    return client->run_path_task(
-        [&](Volume& volume) { return run_after_writes(volume, volume.create_link(old_path, new_path)); });
+    return client->run_path_task([&](Volume& volume) { return volume.create_link(old_path, new_path); });
   });
 }
 

@@ -31,7 +31,9 @@ Task<Result<Attributes>> Volume::get_attributes(std::string_view path, LastSymli
 }
 
 Task<Result<Attributes>> Volume::get_status(std::string_view path, LastSymlink last_symlink) {
+  const bool may_lack_writes = client_.has_buffered_writes();
   SHOAL_CO_ASSIGN(Attributes inode, co_await get_attributes(path, last_symlink));
+  if (may_lack_writes && S_ISREG(inode.mode)) co_return co_await client_.get_attributes(inode.inode_id);
   co_return map_missing_inode(co_await client_.complete_times(std::move(inode)));
 }
 

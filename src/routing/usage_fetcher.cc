@@ -24,6 +24,7 @@ Task<Result<pb::VolumeUsage>> UsageFetcher::fetch_usage() {
     if (usage) co_return;
     if (const Status status = reply.get_status(); status) {
       usage = reply.response.usage();
+      has_nearly_full_set_ = reply.response.is_nearly_full();
       if (std::exchange(skipped_count_, skipped_count) != skipped_count) skipped_at_ = loop.now();
     } else {
       usage = status.error();

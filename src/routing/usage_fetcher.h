@@ -15,6 +15,8 @@ class UsageFetcher {
       : router_(router), scope_(scope), preferred_index_(preferred_index), hedge_delay_(hedge_delay) {}
 
   Task<Result<pb::VolumeUsage>> fetch_usage();
+  // From the reply of the latest successful fetch_usage.
+  [[nodiscard]] bool has_nearly_full_set() const { return has_nearly_full_set_; }
 
  private:
   Router& router_;
@@ -23,6 +25,7 @@ class UsageFetcher {
   Duration hedge_delay_;
   std::size_t skipped_count_ = 0;  // Of sets that were silent.
   MonotonicTime skipped_at_;
+  bool has_nearly_full_set_ = false;
 };
 
 }  // namespace shoal

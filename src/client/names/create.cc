@@ -1,5 +1,6 @@
 // Client::create and Client::link.
 #include "client/client.h"
+#include "client/data/write_queue.h"
 #include "client/names/lookup.h"
 #include "client/names/steps.h"
 #include "protocol/inode_version.h"
@@ -119,6 +120,7 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
 
 Task<Result<Attributes>> Client::link(InodeId inode_id, Location location) {
   SHOAL_CO_TRY(validate_name(location.name));
+  SHOAL_CO_TRY(co_await prepare_publication(*session_, inode_id));
   pb::Attributes attributes;
   const auto plan = [&](Transaction& transaction) -> Task<Status> {
     pb::EntryName name = session_->make_entry_name(location);

@@ -1,6 +1,7 @@
 #include "mount/page_cache/chunk_gatherer.h"
 
 #include "base/common/bulk_memory.h"
+#include "client/data/write_budget.h"
 #include "mount/procfs/call_segments.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/thread_status.h"
@@ -9,12 +10,11 @@
 namespace shoal {
 namespace {
 
-// Returns the bytes that `call` writes from `offset` to the end of that chunk, if it writes
+// Returns the bytes that `call` writes from `offset` to `end`, if it writes
 // `preceding_content` before them. Otherwise returns none.
-std::string read_rest_of_chunk(pid_t thread_id, const SystemCall& call, std::uint64_t offset,
-                               std::string_view preceding_content) {
+std::string read_rest_of_call(pid_t thread_id, const SystemCall& call, std::uint64_t offset,
+                              std::uint64_t end, std::string_view preceding_content) {
   const std::uint64_t begin = offset - preceding_content.size();
-  const std::uint64_t end = get_chunk_start(get_chunk_index(offset) + 1);
   const std::vector<CallSegment> segments = list_call_segments(thread_id, call, begin, end - begin);
   std::string content(segments.empty() ? 0 : segments.back().content_offset + segments.back().length, '\0');
   if (content.size() <= preceding_content.size() || segments.front().content_offset != 0) return {};
@@ -26,6 +26,21 @@ std::string read_rest_of_chunk(pid_t thread_id, const SystemCall& call, std::uin
   if (!content.starts_with(preceding_content)) return {};
   // The kernel shortens the call to RLIMIT_FSIZE.
   return content.substr(preceding_content.size(), std::max(read_file_size_limit(thread_id), offset) - offset);
+}
+
+// Returns the end of `call` in the file, if the call starts at `offset` and is small enough to be buffered.
+Task<std::optional<std::uint64_t>> find_bufferable_end(KernelCaller& kernel, SystemCall call, pid_t thread_id,
+                                                       std::uint64_t offset) {
+  const auto end = std::make_shared<std::optional<std::uint64_t>>();
+  const std::function<int()> find = [end, call, thread_id, offset] {
+    const std::vector<CallSegment> segments = list_call_segments(thread_id, call, 0, kMaxFileSize);
+    if (segments.empty() || segments.front().content_offset != offset) return 0;
+    const std::uint64_t call_end = segments.back().content_offset + segments.back().length;
+    if (call_end - offset <= WriteBudget::kMaxLimit) *end = call_end;
+    return 0;
+  };
+  co_await kernel.call_as_application(find);
+  co_return *end;
 }
 
 }  // namespace
@@ -41,6 +56,7 @@ std::size_t ChunkGatherer::remove_written_prefix(KernelWrite& write) {
       !write.content.view().starts_with(gathered_.content.view().substr(0, length)) ||
       read_write_call_count(write.thread_id) != gathered_.write_call_count)
     return 0;
+  write.may_buffer = false;
   gathered_.offset = write.offset += length;
   gathered_.content = gathered_.content.slice(length, SIZE_MAX);
   write.content = write.content.slice(length, SIZE_MAX);
@@ -58,14 +74,20 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   const bool may_be_full = may_fill_request(request_length, call.is_vectored_write() ? call.arguments[2] : 1);
   const bool may_have_more =
       call.has_single_buffer() ? call.arguments[2] > request_length : call.is_vectored_write();
-  if (!may_need_gathering(write) || !may_be_full || !may_have_more) co_return;
+  if (!may_have_more) co_return;
+  std::optional<std::uint64_t> call_end;
+  if (write.may_buffer && write.arrival.may_append)
+    call_end = co_await find_bufferable_end(kernel, call, write.thread_id, write.arrival.offset);
+  write.may_buffer = call_end == write.arrival.end;
+  if (call_end ? *call_end <= write.arrival.end : !may_need_gathering(write) || !may_be_full) co_return;
+  const std::uint64_t end = call_end.value_or(get_chunk_start(get_chunk_index(write.arrival.end) + 1));
 
   const auto rest = std::make_shared<std::string>();
   const std::size_t compared_length = std::min<std::size_t>(write.content.size(), kMinSplitRequestLength);
   const std::function<int()> read =
-      [rest, call, thread_id = write.thread_id, offset = write.arrival.end,
+      [rest, call, end, thread_id = write.thread_id, offset = write.arrival.end,
        preceding_content = std::string(write.content.view().substr(write.content.size() - compared_length))] {
-        *rest = read_rest_of_chunk(thread_id, call, offset, preceding_content);
+        *rest = read_rest_of_call(thread_id, call, offset, end, preceding_content);
         return 0;
       };
   co_await kernel.call_as_application(read);
@@ -74,6 +96,7 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   if (!call_count) co_return;
   gathered_ = {write.thread_id, *call_count, write.arrival.end, Bytes(std::move(*rest))};
   write.content = concatenate({write.content, gathered_.content});
+  write.may_buffer = write.is_indivisible = call_end.has_value();
   // A fatal signal can end the call early, so the mount raises the size itself.
   write.arrival.extends_kernel_size = false;
 }

@@ -3,6 +3,9 @@
 //
 // A WRITE that ends inside a chunk also writes its call's remaining bytes of that chunk, which are read from
 // the caller's memory. The call's next WRITEs omit them.
+//
+// A loss must not keep a part of a call that has returned. So a call that may be buffered is gathered to its
+// end, and any other part of a split call is written through.
 #pragma once
 
 #include <optional>

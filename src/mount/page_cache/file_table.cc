@@ -47,7 +47,7 @@ std::uint64_t FileTable::add_handle(NodeId node_id, const Attributes& permission
                       .node_id = node_id,
                       .open_flags = flags,
                       .is_writable = (flags & O_ACCMODE) != O_RDONLY,
-                      .error_cursor = writeback_errors_.get_initial_cursor(inode_id)});
+                      .error_cursor = get_writeback_errors().get_initial_cursor(inode_id)});
   return last_handle_id_;
 }
 
@@ -68,7 +68,7 @@ void FileTable::remove_handle(std::uint64_t handle_id) {
   }
   if (--handle.inode->handle_count == 0) inodes_.erase(handle.inode->permissions.inode_id);
   if (handle.inode->handle_count == 0)
-    writeback_errors_.remove_reported_error(handle.inode->permissions.inode_id);
+    get_writeback_errors().remove_reported_error(handle.inode->permissions.inode_id);
   handles_.erase(handle_id);
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/client.h"
+#include "client/data/writeback_errors.h"
 #include "client/locks/file_locks.h"
 #include "mount/page_cache/append_gatherer.h"
 #include "mount/page_cache/append_queue.h"
@@ -17,7 +18,6 @@
 #include "mount/page_cache/read_buffer.h"
 #include "mount/page_cache/release_barrier.h"
 #include "mount/page_cache/slow_write_calls.h"
-#include "mount/page_cache/writeback_errors.h"
 
 namespace shoal {
 
@@ -64,7 +64,7 @@ class FileTable {
   // The result is shared, because a killed caller's read may outlive its handle.
   std::shared_ptr<OpenDescription> get_handle(std::uint64_t handle_id) { return handles_.at(handle_id); }
   void remove_handle(std::uint64_t handle_id);
-  WritebackErrors& get_writeback_errors() { return writeback_errors_; }
+  WritebackErrors& get_writeback_errors() { return client_.get_writeback_errors(); }
   FileLocks& get_locks(std::uint64_t handle_id);
   // Makes the kernel write back the stores to every mapping. Later page faults in those files fail.
   Task<> revoke_writable_pages();
@@ -103,7 +103,6 @@ class FileTable {
   Client& client_;
   absl::flat_hash_map<InodeId, NodeAttributes> nodes_;  // Of the regular files that have a node.
   bool are_writable_fills_stopped_ = false;
-  WritebackErrors writeback_errors_;
   std::uint64_t last_handle_id_ = 0;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<OpenDescription>> handles_;
   absl::flat_hash_map<InodeId, std::shared_ptr<OpenInode>> inodes_;

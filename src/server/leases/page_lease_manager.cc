@@ -51,19 +51,6 @@ void PageLeaseManager::record_contact(std::uint64_t lease_id, std::uint64_t sess
   holder.missed_renewal_count = 0;
 }
 
-Task<> PageLeaseManager::send_ping(SetId set_id) {
-  pb::SetRequest request;
-  request.mutable_ping();
-  static_cast<void>(co_await context_.router.call_set(set_id, std::move(request)));
-  pinged_set_ids_.erase(set_id);
-}
-
-bool PageLeaseManager::probe_set(SetId set_id) {
-  if (context_.layout.find_set(set_id) == nullptr) return false;
-  if (pinged_set_ids_.insert(set_id).second) tasks_.spawn(send_ping(set_id));
-  return std::ranges::count(context_.router.list_answering_sets(2 * kPageRenewalPeriod), set_id) != 0;
-}
-
 void PageLeaseManager::record_release(const pb::ChangePageLease& change) {
   const Result<pb::Inode> inode = get_inode(context_.state, change.inode_id());
   const pb::PageLease* lease = inode ? find_page_lease(*inode, change.lease_id()) : nullptr;
@@ -115,8 +102,7 @@ Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRe
   if (!inode || find_page_lease(*inode, request.page_lease_id()) == nullptr) return ErrorCode::kLockExpired;
   record_contact(request.page_lease_id(), request.session_id(), connection_id);
   // While a set is down for everybody, a fence would lose stores and make no page available.
-  holders_[request.page_lease_id()].is_partitioned =
-      std::ranges::any_of(request.unreachable_set_ids(), std::bind_front(&PageLeaseManager::probe_set, this));
+  holders_[request.page_lease_id()].is_partitioned = prober_.is_sender_partitioned(request);
   *outcome.mutable_attributes() = inode->attributes();
   return {};
 }

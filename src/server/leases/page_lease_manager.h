@@ -7,6 +7,7 @@
 
 #include "protocol/page_ranges.h"
 #include "server/admission/mutation_proposer.h"
+#include "server/leases/set_prober.h"
 
 namespace shoal {
 
@@ -47,9 +48,6 @@ class PageLeaseManager {
   using RecalledVersions = std::map<std::uint64_t, std::uint64_t>;
 
   void record_contact(std::uint64_t lease_id, std::uint64_t session_id, ConnectionId connection_id);
-  // Returns true if the set has answered recently, and keeps it probed.
-  bool probe_set(SetId set_id);
-  Task<> send_ping(SetId set_id);
   void record_release(const pb::ChangePageLease& change);
   // Returns false if a live lease conflicts. Otherwise `request` names the silent ones.
   bool recall_conflicts(pb::ChangePageLease& request, RecalledVersions& recalled);
@@ -62,7 +60,7 @@ class PageLeaseManager {
   std::map<std::uint64_t, Holder> holders_;  // By lease id.
   std::multiset<InodeId> proposed_grants_;   // Other requests for these files wait, and so keep their order.
   std::multiset<std::uint64_t> renewing_ids_;
-  std::set<SetId> pinged_set_ids_;
+  SetProber prober_{context_};
   Notifier lease_changed_;
   TaskScope tasks_;
 };

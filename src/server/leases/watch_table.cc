@@ -55,7 +55,7 @@ void WatchTable::take_over_slots(const SlotSet& slots, std::optional<std::uint64
 }
 
 void WatchTable::inherit_watch(const pb::LeaseRecord& record, Duration term) {
-  const MonotonicTime now = holders_[record.holder_id()].renewal_time = context_.loop.now();
+  const MonotonicTime now = holders_[record.holder_id()].inheritance_time = context_.loop.now();
   const LeaseRecordId id(record.inode_id(), record.holder_id());
   Watch& watch = watches_[id];
   watch.sequence = std::max(watch.sequence, record.sequence());
@@ -106,7 +106,7 @@ bool WatchTable::needs_record(LeaseRecordId id, std::uint64_t sequence) const {
 
 std::shared_ptr<void> WatchTable::try_add_writer(LeaseRecordId id) {
   if (has_unlogged_watch(id.first, id.second)) return nullptr;
-  holders_[id.second].renewal_time = context_.loop.now();
+  holders_[id.second].contact_time = context_.loop.now();
   return {this, [position = pending_writer_inode_ids_.insert(id.first)](WatchTable* table) {
             table->pending_writer_inode_ids_.erase(position);
           }};
@@ -115,7 +115,7 @@ std::shared_ptr<void> WatchTable::try_add_writer(LeaseRecordId id) {
 std::uint64_t WatchTable::add_watch(LeaseRecordId id, std::uint64_t sequence) {
   Holder& holder = holders_[id.second];
   Watch& watch = watches_[id];
-  watch.grant_time = holder.renewal_time = context_.loop.now();
+  watch.grant_time = holder.contact_time = context_.loop.now();
   watch.sequence = std::max(watch.sequence, sequence);
   if (!log_.is_logged(id, sequence)) {
     watch.lifetime_end = std::max(watch.lifetime_end, watch.grant_time + kShortWatchRetention);
@@ -144,7 +144,7 @@ void WatchTable::renew_holder(std::uint64_t holder_id, pb::WatchRenewal& renewal
   const auto holder = holders_.find(holder_id);
   if (holder == holders_.end()) return;
   mark_changed_files();
-  holder->second.renewal_time = context_.loop.now();
+  holder->second.contact_time = context_.loop.now();
   for (const InodeId inode_id : holder->second.outdated_inode_ids) renewal.add_outdated_inode_ids(inode_id);
 }
 
@@ -173,7 +173,13 @@ void WatchTable::remove_watch(LeaseRecordId id) {
 
 MonotonicTime WatchTable::get_renewal_time(std::uint64_t holder_id) const {
   const auto holder = holders_.find(holder_id);
-  return holder == holders_.end() ? MonotonicTime::min() : holder->second.renewal_time;
+  return holder == holders_.end() ? MonotonicTime::min()
+                                  : std::max(holder->second.contact_time, holder->second.inheritance_time);
+}
+
+MonotonicTime WatchTable::get_contact_time(std::uint64_t holder_id) const {
+  const auto holder = holders_.find(holder_id);
+  return holder == holders_.end() ? MonotonicTime::min() : holder->second.contact_time;
 }
 
 MonotonicTime WatchTable::get_expiry_time(std::uint64_t holder_id, const Watch& watch) const {
@@ -252,8 +258,9 @@ Task<> WatchTable::remove_expired_watches() {
         revocations.push_back(make_release(id, record.sequence()));
     }
     log_.start_releases(revocations, Urgency::kDeferred);
-    absl::erase_if(holders_,
-                   [&](const auto& item) { return now - item.second.renewal_time >= kHolderRetention; });
+    absl::erase_if(holders_, [&](const auto& item) {
+      return now >= std::max(item.second.contact_time, item.second.inheritance_time) + kHolderRetention;
+    });
     // By then the inherited watches have expired too.
     while (!takeovers_.empty() && takeovers_.front().expiry_time + add_clock_error(kLongWatchTerm) <= now)
       takeovers_.pop_front();

@@ -49,6 +49,8 @@ class WatchTable {
   [[nodiscard]] MonotonicTime get_expiry_time(LeaseRecordId id) const;
   // Returns the last time at which this leader granted, renewed or inherited a watch of the holder.
   [[nodiscard]] MonotonicTime get_renewal_time(std::uint64_t holder_id) const;
+  // The same without inherited watches, so it is a time at which the holder was running.
+  [[nodiscard]] MonotonicTime get_contact_time(std::uint64_t holder_id) const;
   // Both omit the watch of `session_id`.
   [[nodiscard]] ExpiryTimes find_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
                                          std::size_t max_count = SIZE_MAX) const;
@@ -70,7 +72,8 @@ class WatchTable {
   };
 
   struct Holder {
-    MonotonicTime renewal_time;
+    MonotonicTime contact_time = MonotonicTime::min();
+    MonotonicTime inheritance_time = MonotonicTime::min();
     absl::btree_set<InodeId> outdated_inode_ids;
   };
 

@@ -1,6 +1,8 @@
 #include "server/leases/write_lease_recaller.h"
 
 #include "server/admission/record_queues.h"
+#include "server/service/clock_error.h"
+#include "state/namespace/silences.h"
 
 namespace shoal {
 namespace {
@@ -8,14 +10,21 @@ namespace {
 // A holder that is silent for less than this keeps the write leases that no other client needs.
 constexpr Duration kUncontendedTimeout = 5min;
 constexpr Duration kCheckPeriod = 5s;
+// A holder whose long pause or partition has just ended gets this long to reconnect and renew.
+constexpr Duration kMinRecallDuration = 2 * kLongWatchTerm;
+// The renewals of a running holder keep its silence below this.
+constexpr Duration kSilenceLogPeriod = 3 * kLeaseRenewalPeriod / 2;
 
-pb::Recall make_recall(const pb::LeaseRecord& record, bool is_uncontended) {
+pb::Recall make_recall(const pb::LeaseRecord& record) {
   pb::Recall message;
   message.set_session_id(record.holder_id());
   message.set_inode_id(record.inode_id());
   message.set_write_lease_id(record.write_lease_id());
-  message.set_is_uncontended(is_uncontended);
   return message;
+}
+
+pb::LeaseRelease make_revocation(const pb::LeaseRecord& record) {
+  return make_release({record.inode_id(), record.holder_id()}, record.write_sequence(), /*keeps_watch=*/true);
 }
 
 }  // namespace
@@ -27,7 +36,7 @@ WriteLeaseRecaller::WriteLeaseRecaller(LeaderContext& context, LeaseLog& log, Ho
 }
 
 void WriteLeaseRecaller::start_recall(InodeId inode_id) {
-  if (recalled_inode_ids_.insert(inode_id).second) tasks_.spawn(run_recall(inode_id));
+  if (recalls_.try_emplace(inode_id).second) tasks_.spawn(run_recall(inode_id));
 }
 
 Task<Status> WriteLeaseRecaller::recall_lease(InodeId inode_id) {
@@ -42,24 +51,86 @@ Task<Status> WriteLeaseRecaller::recall_lease(InodeId inode_id) {
   co_return {};
 }
 
+Task<Status> WriteLeaseRecaller::recall_client_leases(std::uint64_t holder_id) {
+  std::vector<InodeId> inode_ids;
+  for (const auto& [id, record] : context_.state.lease_records.get_records()) {
+    if (id.second == holder_id && record.write_lease_id() != 0) inode_ids.push_back(id.first);
+  }
+  for (const InodeId inode_id : inode_ids) start_recall(inode_id);
+  for (const InodeId inode_id : inode_ids) SHOAL_CO_TRY(co_await recall_lease(inode_id));
+  co_return {};
+}
+
+void WriteLeaseRecaller::revoke_all_leases() {
+  std::vector<pb::LeaseRelease> revocations;
+  for (const auto& [id, record] : context_.state.lease_records.get_records()) {
+    if (record.write_lease_id() != 0) revocations.push_back(make_revocation(record));
+  }
+  log_.start_releases(revocations, Urgency::kImmediate);
+}
+
+void WriteLeaseRecaller::Period::extend_to(MonotonicTime now) {
+  if (!is_current(now)) start_time = now;
+  end_time = now;
+}
+
+void WriteLeaseRecaller::record_stalled_writes(const pb::SetRequest& request) {
+  const InodeId inode_id = request.acknowledge_recall().stalled_inode_id();
+  const auto recall = recalls_.find(inode_id);
+  const pb::LeaseRecord* record = context_.state.lease_records.find_write_lease(inode_id);
+  if (recall == recalls_.end() || record == nullptr || record->holder_id() != request.session_id()) return;
+  // While a set is down for everybody, a revocation would lose writes that can still be saved.
+  if (prober_.is_sender_partitioned(request)) recall->second.partition.extend_to(context_.loop.now());
+}
+
+Duration WriteLeaseRecaller::measure_silence(const pb::LeaseRecord& record) {
+  const MonotonicTime now = context_.loop.now();
+  Period& period = recall_periods_[record.holder_id()];
+  period.extend_to(now);
+  const MonotonicTime contact_time = watches_.get_contact_time(record.holder_id());
+  if (contact_time == MonotonicTime::min())
+    period.start_time = std::min(period.start_time, now - record.silence_ms() * 1ms);
+  return now - std::max(period.start_time, contact_time);
+}
+
+Task<> WriteLeaseRecaller::log_silence(pb::LeaseRecord record, Duration silence) {
+  pb::SetCommand command;
+  add_silence(command, make_key(Table::kLeaseRecord, record.inode_id(), record.holder_id()),
+              record.write_lease_id(), silence);
+  co_await context_.propose(command);
+  if (const auto recall = recalls_.find(record.inode_id()); recall != recalls_.end())
+    recall->second.is_logging_silence = false;
+}
+
 Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
+  Recall& recall = recalls_.at(inode_id);
   MonotonicTime push_time = context_.loop.now();
   while (const pb::LeaseRecord* record = context_.state.lease_records.find_write_lease(inode_id)) {
     const MonotonicTime now = context_.loop.now();
     const std::uint64_t holder_id = record->holder_id();
     if (now >= push_time) {
       push_time = now + watches_.get_push_period();
-      connections_.push_recall(make_recall(*record, /*is_uncontended=*/false));
-      if (now >= watches_.get_renewal_time(holder_id) + kWriteLeaseTimeout ||
-          context_.state.evicted_clients.get_ids().contains(holder_id)) {
-        const pb::LeaseRelease revocation =
-            make_release({inode_id, holder_id}, record->write_sequence(), /*keeps_watch=*/true);
+      connections_.push_recall(make_recall(*record));
+      const Duration silence = measure_silence(*record);
+      const MonotonicTime renewal_time = watches_.get_renewal_time(holder_id);
+      // A logged silence precedes the takeover, after which a holder gets one term to find this leader.
+      const bool is_silent =
+          (silence >= kMinRecallDuration && now >= renewal_time + kWriteLeaseTimeout) ||
+          (silence >= kWriteLeaseTimeout && now >= renewal_time + add_clock_error(kLongWatchTerm));
+      const bool is_partitioned =
+          recall.partition.is_current(now) &&
+          recall.partition.end_time - recall.partition.start_time >= kWriteLeaseTimeout;
+      if (is_silent || is_partitioned || context_.state.evicted_clients.get_ids().contains(holder_id)) {
+        const pb::LeaseRelease revocation = make_revocation(*record);
         log_.start_releases({&revocation, 1}, Urgency::kImmediate);
+      } else if (std::chrono::abs(silence - record->silence_ms() * 1ms) >= kSilenceLogPeriod &&
+                 !std::exchange(recall.is_logging_silence, true)) {
+        tasks_.spawn(log_silence(*record, silence));
       }
     }
     co_await context_.command_applied.wait_for(push_time - now);
   }
-  recalled_inode_ids_.erase(inode_id);
+  recalls_.erase(inode_id);
 }
 
 // Such a lease belongs to a holder that has ended, or that missed its grant.
@@ -67,6 +138,7 @@ Task<> WriteLeaseRecaller::recall_unwatched_leases() {
   while (true) {
     co_await sleep_for(context_.loop, kCheckPeriod);
     const MonotonicTime now = context_.loop.now();
+    std::erase_if(recall_periods_, [&](const auto& item) { return !item.second.is_current(now); });
     for (const auto& [id, record] : context_.state.lease_records.get_records()) {
       if (record.write_lease_id() == 0 || now < watches_.get_expiry_time(id)) continue;
       const MonotonicTime renewal_time = watches_.get_renewal_time(id.second);
@@ -74,7 +146,7 @@ Task<> WriteLeaseRecaller::recall_unwatched_leases() {
         start_recall(id.first);
       } else if (now < renewal_time + kLongWatchTerm) {
         // start_recall would revoke it after kWriteLeaseTimeout, although no request waits for it.
-        connections_.push_recall(make_recall(record, /*is_uncontended=*/true));
+        connections_.push_recall(make_recall(record));
       }
     }
   }

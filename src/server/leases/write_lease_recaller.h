@@ -1,8 +1,11 @@
 // Ends the write leases that other sessions' requests conflict with. A holder answers a recall by saving its
-// buffered writes and releasing the lease. Only a holder that is evicted, or has been silent for
-// kWriteLeaseTimeout, loses it otherwise, and the state machine then refuses those writes.
+// buffered writes and releasing the lease. It loses the lease otherwise, and the state machine then refuses
+// those writes, only if it is evicted, or if for kWriteLeaseTimeout of the recall it
+// - is silent. That duration is logged, so the next leader or owner continues it.
+// - cannot reach a set that has some of its chunks and that answers this leader.
 #pragma once
 
+#include "server/leases/set_prober.h"
 #include "server/leases/watch_table.h"
 
 namespace shoal {
@@ -15,17 +18,45 @@ class WriteLeaseRecaller {
   void start_recall(InodeId inode_id);
   // Returns once the file's present write lease has ended. Fails with kUnavailable after kMaxQueueWait.
   Task<Status> recall_lease(InodeId inode_id);
-  [[nodiscard]] bool is_recalling(InodeId inode_id) const { return recalled_inode_ids_.contains(inode_id); }
+  [[nodiscard]] bool is_recalling(InodeId inode_id) const { return recalls_.contains(inode_id); }
+  // Returns once the present write leases of an evicted client have ended.
+  Task<Status> recall_client_leases(std::uint64_t holder_id);
+  // For a recovery, which evicts every client.
+  void revoke_all_leases();
+  // For an acknowledge_recall.
+  void record_stalled_writes(const pb::SetRequest& request);
 
  private:
+  // A condition that has been observed from `start_time` to `end_time`, at intervals of at most kMaxGap.
+  struct Period {
+    static constexpr Duration kMaxGap = 2s;
+
+    [[nodiscard]] bool is_current(MonotonicTime now) const { return now <= end_time + kMaxGap; }
+    void extend_to(MonotonicTime now);
+
+    MonotonicTime start_time = MonotonicTime::min();
+    MonotonicTime end_time = MonotonicTime::min();
+  };
+
+  struct Recall {
+    Period partition;
+    bool is_logging_silence = false;
+  };
+
   Task<> run_recall(InodeId inode_id);
+  // Call it for each push. Returns for how long the holder has been both recalled and silent.
+  Duration measure_silence(const pb::LeaseRecord& record);
+  Task<> log_silence(pb::LeaseRecord record, Duration silence);
   Task<> recall_unwatched_leases();
 
   LeaderContext& context_;
   LeaseLog& log_;
   HolderConnections& connections_;
   WatchTable& watches_;
-  std::set<InodeId> recalled_inode_ids_;
+  SetProber prober_{context_};
+  std::map<InodeId, Recall> recalls_;
+  // By holder. They span its files, so that a listing of a dead client's files waits only once.
+  std::map<std::uint64_t, Period> recall_periods_;
   TaskScope tasks_;
 };
 

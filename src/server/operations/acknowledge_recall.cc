@@ -10,6 +10,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   leader.short_leases.acknowledge_recall(call.request.acknowledge_recall());
   leader.file_watches.acknowledge_change(call.request);
   leader.page_permits.acknowledge_recall(call.request);
+  leader.write_leases.record_stalled_writes(call.request);
   leader.append_turns.end_turn(call.request.acknowledge_recall().ended_append_turn());
   leader.move_announcer.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());
   leader.proxy.acknowledge_move(call.request.session_id(), call.request.acknowledge_recall());

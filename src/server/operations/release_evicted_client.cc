@@ -7,7 +7,8 @@ namespace {
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   SHOAL_CO_TRY(co_await leader.wait_until_readable(call.request));
-  co_return co_await leader.clients.release_client(call.request);
+  SHOAL_CO_TRY(co_await leader.clients.release_client(call.request));
+  co_return co_await leader.write_leases.recall_client_leases(call.request.release_evicted_client());
 }
 
 }  // namespace

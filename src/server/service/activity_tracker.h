@@ -32,6 +32,7 @@ class ActivityTracker {
                       MonotonicTime now);
   void record_read(std::uint64_t client_id, const pb::SetRequest& request, std::uint64_t byte_count,
                    MonotonicTime now);
+  void forget_clients() { clients_.clear(); }
 
   // The clients are in no particular order, and lack their counts of leases and locks.
   [[nodiscard]] pb::ActivityReport make_report(MonotonicTime now) const;

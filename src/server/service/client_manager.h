@@ -36,6 +36,15 @@ class ClientManager {
   void describe_clients(const pb::ClientIdList& clients, pb::SetResponse& response) const;
   // Returns for how long from now an evicted client may answer calls under this set's leases and watches.
   [[nodiscard]] static Duration get_cache_lifetime();
+  // Returns true once for each recovery, which has evicted every client, and forgets those.
+  bool try_handle_recovery() {
+    const pb::VolumeIncarnation& incarnation = context_.state.get_incarnation();
+    if (!incarnation.is_fenced() ||
+        std::exchange(recovery_version_, incarnation.version()) == incarnation.version())
+      return false;
+    activity_.forget_clients();
+    return true;
+  }
   // Serves release_evicted_client.
   Task<Status> release_client(const pb::SetRequest& request);
 
@@ -53,6 +62,7 @@ class ClientManager {
   LeaseProxy& proxy_;
   PageLeaseManager& page_leases_;
   ActivityTracker activity_;
+  std::uint64_t recovery_version_ = 0;
 };
 
 }  // namespace shoal

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/file_cache_rules.h"
 #include "state/namespace/inode_counting_store.h"
 
 namespace shoal {
@@ -51,6 +52,7 @@ Task<Status> UsageReporter::report_usage(pb::UsageScope scope, pb::SetResponse& 
     if (shared.refresh_count == refresh_count) co_return ErrorCode::kUnavailable;
   }
   *response.mutable_usage() = shared.usage;
+  response.set_is_nearly_full(shared.has_nearly_full_set);
   co_return {};
 }
 
@@ -61,6 +63,8 @@ Task<> UsageReporter::refresh_usage(pb::UsageScope scope, SharedUsage& shared) {
       co_await (scope == pb::USAGE_SCOPE_SURVEY ? survey_sets() : fetcher_.fetch_usage());
   if (usage) {
     shared.usage = *std::move(usage);
+    shared.has_nearly_full_set =
+        scope == pb::USAGE_SCOPE_SURVEY ? has_surveyed_nearly_full_set() : fetcher_.has_nearly_full_set();
     shared.expiry = start_time + kMaxUsageAgePerSet * std::ssize(context_.layout.list_current_sets());
     ++shared.refresh_count;
   }
@@ -91,6 +95,14 @@ Task<Result<pb::VolumeUsage>> UsageReporter::survey_sets() {
     sum.set_inode_count(sum.inode_count() + report.usage->inode_count());
   }
   co_return sum;
+}
+
+bool UsageReporter::has_surveyed_nearly_full_set() const {
+  return std::ranges::any_of(context_.layout.list_current_sets(), [&](SetId set_id) {
+    const auto report = reports_.find(set_id);
+    return report != reports_.end() && report->second.usage &&
+           std::cmp_less(report->second.usage->usable_bytes(), kMinSpaceForBuffering);
+  });
 }
 
 Task<> UsageReporter::request_report(SetId set_id, SetReport& report) {

@@ -23,6 +23,7 @@ class UsageReporter {
  private:
   struct SharedUsage {
     pb::VolumeUsage usage;
+    bool has_nearly_full_set = false;
     MonotonicTime expiry = MonotonicTime::min();
     std::uint64_t refresh_count = 0;
     bool is_refreshing = false;
@@ -37,6 +38,7 @@ class UsageReporter {
   Task<> refresh_usage(pb::UsageScope scope, SharedUsage& shared);
   // A silent set counts with its last answer, if it gave one.
   Task<Result<pb::VolumeUsage>> survey_sets();
+  [[nodiscard]] bool has_surveyed_nearly_full_set() const;
   Task<> request_report(SetId set_id, SetReport& report);
   // Includes the inodes that precede the set's counter in it, a page at a time.
   Task<> count_existing_inodes();

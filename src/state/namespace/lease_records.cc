@@ -74,6 +74,7 @@ void LeaseRecords::apply_release(std::uint64_t holder_id, const pb::LeaseRelease
   if (had_write_lease) write_lease_holders_.erase(record.inode_id());
   record.clear_write_lease_id();
   record.clear_write_sequence();
+  record.clear_silence_ms();
   if (!release.keeps_watch() && record.sequence() <= sequence) {
     store_.remove(make_record_key(record));
     writers_.erase(position->first);
@@ -81,6 +82,14 @@ void LeaseRecords::apply_release(std::uint64_t holder_id, const pb::LeaseRelease
   } else if (had_write_lease) {
     put_record(store_, make_record_key(record), record);
   }
+}
+
+void LeaseRecords::record_silence(InodeId inode_id, std::uint64_t write_lease_id, std::uint32_t silence_ms) {
+  const pb::LeaseRecord* lease = find_write_lease(inode_id);
+  if (lease == nullptr || lease->write_lease_id() != write_lease_id) return;
+  pb::LeaseRecord& record = records_.at({inode_id, lease->holder_id()});
+  record.set_silence_ms(silence_ms);
+  put_record(store_, make_record_key(record), record);
 }
 
 const pb::LeaseRecord* LeaseRecords::find_record(LeaseRecordId id) const {

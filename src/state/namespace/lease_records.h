@@ -40,6 +40,8 @@ class LeaseRecords {
   // Merges `added` into the holder's record.
   void add_record(const pb::LeaseRecord& added);
   void apply_release(std::uint64_t holder_id, const pb::LeaseRelease& release);
+  // Has no effect unless the file's write lease has that id.
+  void record_silence(InodeId inode_id, std::uint64_t write_lease_id, std::uint32_t silence_ms);
 
   [[nodiscard]] const pb::LeaseRecord* find_record(LeaseRecordId id) const;
   // Returns the record with the file's write lease, or null.

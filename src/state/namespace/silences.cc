@@ -37,6 +37,9 @@ Status record_silences(SetState& state, const pb::RecordSilences& request) {
     if (!state.owns(*find_record_slot(silence.key(), std::nullopt))) continue;
     if (get_table(silence.key()) == Table::kFileLocks) {
       SHOAL_TRY(record_lock_silence(state, silence));
+    } else if (get_table(silence.key()) == Table::kLeaseRecord) {
+      state.lease_records.record_silence(read_big_endian<InodeId>(silence.key(), 1),
+                                         silence.record_timestamp(), silence.duration_ms());
     } else {
       record_mark_silence(state, silence);
     }

@@ -1,5 +1,6 @@
-// The logged silence of a lock holder or of a recalled proxy, from which the next leader or owner counts on.
-// Invariant: it is at most the time for which leaders could have received a renewal, and did not.
+// The logged silence of a lock holder, a recalled writer or a recalled proxy, from which the next leader or
+// owner counts on. Invariant: it is at most the time for which leaders could have received a renewal, and did
+// not.
 #pragma once
 
 #include "state/namespace/set_state.h"

@@ -21,7 +21,7 @@ with open(sys.argv[1], "wb", buffering=0) as file:
 
 def measure_delay():
     cluster = BridgedCluster(6)
-    writer, reader = cluster.mount_volume(), cluster.mount_volume()
+    writer, reader = cluster.mount_volume(options="write_behind"), cluster.mount_volume()
     subprocess.Popen([sys.executable, "-c", WRITER, f"{writer}/output"], stderr=subprocess.DEVNULL)
     time.sleep(4)
     inode_servers = cluster.locate_path("/output")["inode"]["servers"]

@@ -1,4 +1,5 @@
-"""A buffered write of `program > new && mv new file` is lost. The shell ignores close, so mv must fail.
+"""A buffered write of `program > new && mv new file` is lost. The shell ignores close, so mv must fail
+until an fsync has reported the loss.
 
 With --control, the servers resume before request_timeout, and nothing is lost.
 """
@@ -44,8 +45,12 @@ def check_publication():
         return content != b"first\nlast\n" and f"the job succeeded and published {content}"
     if IS_CONTROL:
         return f"the job exited with {job.returncode}"
-    result = get_call_result(os.rename, f"{root}/new", f"{root}/incomplete")
-    return result != "success" and f"the second rename gave {result}"
+    rename = os.rename, f"{root}/new", f"{root}/incomplete"
+    link = os.link, f"{root}/new", f"{root}/link"
+    sync = os.fsync, os.open(f"{root}/new", os.O_RDONLY)
+    results = [get_call_result(*call) for call in (rename, link, sync, link, rename)]
+    expected = ["EIO", "EIO", "ETIMEDOUT", "success", "success"]
+    return results != expected and f"rename, link, fsync, link and rename gave {results}"
 
 
 run_test(check_publication)

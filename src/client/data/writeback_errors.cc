@@ -1,9 +1,10 @@
-#include "mount/page_cache/writeback_errors.h"
+#include "client/data/writeback_errors.h"
 
 namespace shoal {
 
 void WritebackErrors::record_error(InodeId inode_id, const Status& status) {
   errors_[inode_id] = {.status = status, .sequence = ++last_sequence_};
+  unpublishable_ids_.insert(inode_id);
 }
 
 WritebackErrors::Cursor WritebackErrors::get_initial_cursor(InodeId inode_id) const {
@@ -24,14 +25,17 @@ Status WritebackErrors::find_error_after(InodeId inode_id, std::uint64_t sequenc
 Status WritebackErrors::take_error(InodeId inode_id, Cursor& cursor) {
   Status status = find_error_after(inode_id, cursor.sync_sequence);
   cursor = {last_sequence_, last_sequence_};
-  if (!status) errors_[inode_id].is_reported = true;
+  if (status) return {};
+  errors_[inode_id].is_reported = true;
+  unpublishable_ids_.erase(inode_id);
   return status;
 }
 
-Status WritebackErrors::take_publication_error(InodeId inode_id) {
-  const auto error = errors_.find(inode_id);
-  if (error == errors_.end() || error->second.is_reported) return {};
-  return std::exchange(error->second.has_failed_publication, true) ? Status() : error->second.status;
+Status WritebackErrors::check_publication(InodeId inode_id) const {
+  if (!unpublishable_ids_.contains(inode_id)) return {};
+  return make_error(ErrorCode::kIo,
+                    "inode {} has lost writes, so it needs an fsync or a truncation first: {}", inode_id,
+                    errors_.at(inode_id).status.error().to_string());
 }
 
 void WritebackErrors::remove_reported_error(InodeId inode_id) {

@@ -1,4 +1,4 @@
-#include "mount/page_cache/writeback_errors.h"
+#include "client/data/writeback_errors.h"
 
 #include <gtest/gtest.h>
 
@@ -29,6 +29,22 @@ TEST(WritebackErrorsTest, AnErrorOutlivesTheLastHandleUntilItIsReported) {
   EXPECT_EQ(errors.take_error(kInodeId, cursor).code(), ErrorCode::kIo);
   EXPECT_TRUE(errors.find_error(kInodeId, errors.get_initial_cursor(kInodeId)));
   EXPECT_TRUE(errors.find_unreported_error());
+}
+
+TEST(WritebackErrorsTest, PublicationFailsUntilAReportOrATruncation) {
+  WritebackErrors errors;
+  errors.record_error(kInodeId, ErrorCode::kTimeout);
+  for (int attempt = 0; attempt < 2; ++attempt)
+    EXPECT_EQ(errors.check_publication(kInodeId).code(), ErrorCode::kIo);
+  EXPECT_TRUE(errors.check_publication(kInodeId + 1));
+  errors.record_emptied_file(kInodeId);
+  EXPECT_TRUE(errors.check_publication(kInodeId));
+
+  errors.record_error(kInodeId, ErrorCode::kTimeout);
+  EXPECT_FALSE(errors.check_publication(kInodeId));
+  WritebackErrors::Cursor cursor = errors.get_initial_cursor(kInodeId);
+  EXPECT_FALSE(errors.take_error(kInodeId, cursor));
+  EXPECT_TRUE(errors.check_publication(kInodeId));
 }
 
 }  // namespace

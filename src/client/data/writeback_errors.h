@@ -1,11 +1,12 @@
 // The losses of buffered writes and of stores to shared mappings, until fsync and syncfs have reported them.
 //
-// The kernel is not told of them. It would give the error to the first call of any process on the file, and a
-// close that takes it sends no FLUSH. The rules are those of Linux's errseq_t: each handle reports a file's
-// error once, and a handle that is opened later reports it if no other has.
+// A mount's kernel is not told of them. It would give the error to the first call of any process on the file,
+// and a close that takes it sends no FLUSH. The rules are those of Linux's errseq_t: each handle reports a
+// file's error once, and a handle that is opened later reports it if no other has.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/common/result.h"
 #include "protocol/placement.h"
@@ -27,9 +28,12 @@ class WritebackErrors {
   [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
   // For fsync.
   Status take_error(InodeId inode_id, Cursor& cursor);
-  // For rename and link, which would publish an incomplete file. Returns an error once, unless fsync has
-  // reported it. A shell ignores the result of close.
-  Status take_publication_error(InodeId inode_id);
+  // For rename and link, which would publish an incomplete file. Fails with kIo until fsync has reported the
+  // file's error, or record_emptied_file. A shell ignores the result of close.
+  [[nodiscard]] Status check_publication(InodeId inode_id) const;
+  // For a truncation to 0 bytes.
+  void record_emptied_file(InodeId inode_id) { unpublishable_ids_.erase(inode_id); }
+  [[nodiscard]] bool may_refuse_publication() const { return !unpublishable_ids_.empty(); }
   // Call it when the file's last handle is removed.
   void remove_reported_error(InodeId inode_id);
   // Returns an error that no fsync has reported.
@@ -40,12 +44,12 @@ class WritebackErrors {
     Status status;
     std::uint64_t sequence = 0;
     bool is_reported = false;
-    bool has_failed_publication = false;
   };
 
   [[nodiscard]] Status find_error_after(InodeId inode_id, std::uint64_t sequence) const;
 
   absl::flat_hash_map<InodeId, FileError> errors_;
+  absl::flat_hash_set<InodeId> unpublishable_ids_;  // Each has an unreported error.
   std::uint64_t last_sequence_ = 0;
 };
 
