@@ -82,12 +82,17 @@ Task<bool> AnonymousLookups::needs_alias(NodeLocation location, Attributes inode
   if (list_possible_sources(inode.inode_id, location).empty()) co_return false;
   co_await probe_lock(location.parent);
   for (const NodeLocation& source : list_possible_sources(inode.inode_id, location)) {
-    if (S_ISDIR(inode.mode) || inode.link_count < 2) co_return true;
-    const Location entry{nodes_.get_inode_id(source.parent), source.name};
-    const Result<Resolved> found = co_await client_.resolve(entry);
-    if (!found || found->attributes.inode_id != inode.inode_id) co_return true;
+    const bool is_link = co_await is_other_link(source, inode);
+    if (!is_link) co_return true;
   }
   co_return false;
+}
+
+Task<bool> AnonymousLookups::is_other_link(NodeLocation source, Attributes inode) {
+  if (S_ISDIR(inode.mode) || inode.link_count < 2) co_return false;
+  const Location entry{nodes_.get_inode_id(source.parent), source.name};
+  const Result<Resolved> found = co_await client_.resolve(entry);
+  co_return found && found->attributes.inode_id == inode.inode_id;
 }
 
 }  // namespace shoal

@@ -31,6 +31,9 @@ class AnonymousLookups {
   // For a LOOKUP that has found `inode` at `location`. False unless it may be for the destination of a rename
   // whose source was that inode, and has since been renamed or removed.
   Task<bool> needs_alias(NodeLocation location, Attributes inode);
+  // For any caller. True if `source` is still a name of `inode`, which has just been found by another name. A
+  // rename between the two changes nothing, and so needs no alias.
+  Task<bool> is_other_link(NodeLocation source, Attributes inode);
 
  private:
   // Returns the names of the inode that may be the source of a running rename to `location`.

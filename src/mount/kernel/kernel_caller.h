@@ -9,6 +9,7 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <map>
@@ -48,6 +49,9 @@ class KernelCaller {
   [[nodiscard]] bool permits_unanswered_writeback() const { return features_.protocol_minor <= 42; }
   // See file_position_guard.h. Linux 6.12 has protocol 7.41.
   [[nodiscard]] bool advances_file_position() const { return features_.protocol_minor <= 41; }
+  // Older kernels unhash a dentry, and detach its mounts, if its revalidation gives EACCES. Linux 7.3 has
+  // protocol 7.46.
+  [[nodiscard]] bool keeps_refused_dentry() const { return features_.protocol_minor >= 46; }
   // Without the flag, the kernel ignores FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
   // Protocol 7.38 can have the flag, but cached dentries are untested there.
   [[nodiscard]] bool can_expire_entries() const {
@@ -73,6 +77,9 @@ class KernelCaller {
   Task<int> call(std::function<int()> function);
   // As call, for a `function` that can wait for the node's pages or for an inode's lock.
   Task<int> call_for_node(std::uint64_t node_id, std::function<int()> function);
+  // True if such a call only needs CPU time to continue. A timeout that breaks deadlocks must not count that
+  // time.
+  [[nodiscard]] bool has_runnable_call(std::uint64_t node_id) const;
   // As call, but is_own_thread is false for the thread, so its requests get the answers of any caller.
   Task<int> call_as_application(std::function<int()> function);
   // As call, for a `function` that sends no request and changes no state of its thread, which is then reused.
@@ -121,6 +128,11 @@ class KernelCaller {
  private:
   using Dependency = KernelThreadPool::Dependency;
 
+  struct NodeCall {
+    std::string thread_directory;  // The store to `is_running` publishes it.
+    std::atomic<bool> is_running;
+  };
+
   [[nodiscard]] Dependency get_notification_dependency(std::uint64_t node_id) const;
   Task<int> run_job(std::function<int()> function, bool ends_thread, Dependency dependency = {},
                     Callback on_start = nullptr);
@@ -139,6 +151,7 @@ class KernelCaller {
   bool is_detached_ = false;
   std::uint64_t last_retrieval_id_ = 0;
   std::map<std::uint64_t, Promise<std::string>> retrievals_;
+  std::multimap<std::uint64_t, std::shared_ptr<NodeCall>> node_calls_;
   Semaphore shrink_permits_;
   Semaphore background_shrink_permits_;
   WorkerPool reply_threads_;

@@ -3,6 +3,7 @@
 // failover.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 
 #include "base/runtime/async.h"
@@ -20,17 +21,24 @@ class OwnRequestClock {
     if (--pending_count_ == 0) stopped_duration_ += loop_.now() - stopped_at_;
   }
 
-  // Returns once `is_done` is true after a notification, or after `timeout` on this clock.
-  Task<> wait_for(Notifier& notifier, Duration timeout, std::function<bool()> is_done) {
-    const MonotonicTime deadline = get_time() + timeout;
+  // Returns once `is_done` is true after a notification, or after `timeout` on this clock. It omits the time
+  // in which the mount is paused, and in which `is_runnable` is true of the own thread.
+  Task<> wait_for(Notifier& notifier, Duration timeout, std::function<bool()> is_done,
+                  std::function<bool()> is_runnable = nullptr) {
+    const Duration step = std::max<Duration>(timeout / kStepCount, 1ms);
     // An own request can itself be part of the deadlock.
-    const MonotonicTime real_deadline = loop_.now() + kMaxSlowdown * timeout;
-    while (!is_done() && get_time() < deadline && loop_.now() < real_deadline)
-      co_await notifier.wait_for(std::max<Duration>(deadline - get_time(), 1ms));
+    for (Duration blocked{}, total{}; !is_done() && blocked < timeout && total < kMaxSlowdown * timeout;) {
+      const MonotonicTime start_time = get_time();
+      const MonotonicTime real_start_time = loop_.now();
+      co_await notifier.wait_for(step);
+      total += std::min(loop_.now() - real_start_time, step);
+      if (!is_runnable || !is_runnable()) blocked += std::min(get_time() - start_time, step);
+    }
   }
 
  private:
   static constexpr int kMaxSlowdown = 100;
+  static constexpr int kStepCount = 25;
 
   [[nodiscard]] MonotonicTime get_time() const {
     return (pending_count_ == 0 ? loop_.now() : stopped_at_) - stopped_duration_;

@@ -1,5 +1,7 @@
 #include "mount/procfs/own_thread.h"
 
+#include <sys/syscall.h>
+
 #include <filesystem>
 #include <fstream>
 
@@ -18,6 +20,14 @@ bool is_thread_sleeping(const std::string& thread_directory) {
     if (line.starts_with("State:")) return line.starts_with("State:\tD") || line.starts_with("State:\tS");
   }
   return false;
+}
+
+bool may_wait_for_caller(const std::string& thread_directory) {
+  if (!is_thread_sleeping(thread_directory)) return false;
+  std::string number = "unknown";
+  std::ifstream(thread_directory + "/syscall") >> number;
+  return number != "running" && number != std::to_string(SYS_open_tree) &&
+         number != std::to_string(SYS_close);
 }
 
 }  // namespace shoal

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -22,6 +23,9 @@ constexpr unsigned kFinishSteps = _IO('s', 2);
 constexpr unsigned kMarkAsBad = _IO('s', 3);
 constexpr unsigned kCheckFirstPageLock = _IO('s', 4);
 constexpr unsigned kUnlockSecondPage = _IO('s', 5);
+// Those of modify_first_page.
+constexpr unsigned kHoldPageWriteback = _IO('s', 6);
+constexpr unsigned kCheckPageWriteback = _IO('s', 7);
 constexpr std::uint64_t kAttributeTimeoutSeconds = 86'400;
 constexpr Duration kPollInterval = 50us;
 constexpr int kMaxPollCount = 20'000;
@@ -76,6 +80,19 @@ bool mark_as_bad(const FileDescriptor& directory, NodeId node_id, const FileDesc
 int write_sentinel(const FileDescriptor& file) {
   const std::string content(get_write_size(), '\0');
   return ::pwrite(file.get(), content.data(), content.size(), 0) < 0 ? errno : 0;
+}
+
+// Any writeback can clean the page during the fault, which then waits for that WRITE. So a WRITE stays
+// unanswered only after the fault. The removal of the mapping sends one, unless the page is clean by then.
+int modify_first_page(const FileDescriptor& file) {
+  for (int index = 0; index < kMaxPollCount; ++index) {
+    void* const page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+    if (page == MAP_FAILED || ::madvise(page, 1, MADV_POPULATE_WRITE) != 0 ||
+        !send_command(file, kHoldPageWriteback) || ::munmap(page, 1) != 0)
+      return errno;
+    if (send_command(file, kCheckPageWriteback)) return 0;
+  }
+  return errno;
 }
 
 SentinelFile::SentinelFile(const FileDescriptor& directory, NodeId node_id)
@@ -198,6 +215,9 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
       // Only the end of the SentinelWriter may clean the inode.
       return send_struct(request_id, fuse_open_out{.open_flags = FOPEN_KEEP_CACHE | FOPEN_NOFLUSH});
     case FUSE_WRITE:
+      if (const auto* write = static_cast<const fuse_write_in*>(body);
+          (write->write_flags & FUSE_WRITE_CACHE) != 0 && !holds_page_writeback_)
+        return send_struct(request_id, fuse_write_out{.size = write->size});
       write_request_id_ = request_id;
       break;
     case FUSE_IOCTL:
@@ -210,6 +230,12 @@ void SentinelInode::handle_request(const fuse_in_header& header) {
         case kUnlockSecondPage:
           send_page(read_request_ids_[1]);
           return send_struct(request_id, fuse_ioctl_out{});
+        case kHoldPageWriteback:
+          holds_page_writeback_ = true;
+          return send_struct(request_id, fuse_ioctl_out{});
+        case kCheckPageWriteback:
+          holds_page_writeback_ = false;
+          return send_struct(request_id, fuse_ioctl_out{.result = write_request_id_ != 0 ? 0 : -EAGAIN});
         case kWaitForWrite:
           break;
         default:

@@ -36,6 +36,9 @@ constexpr NodeId kSentinelDirectoryId = kSentinelBit;
 
 // Makes the write of step 1. Returns an error number or 0.
 int write_sentinel(const FileDescriptor& file);
+// Modifies the page through a mapping, until its writeback has an unanswered WRITE. Returns an error number
+// or 0.
+int modify_first_page(const FileDescriptor& file);
 
 // The mapping that the invariant requires. Every member function blocks, and so does the destructor.
 // The thread must not have the FUSE device open; see sentinel_holder.h.
@@ -102,6 +105,7 @@ class SentinelInode {
   NodeId node_id_;
   int writeback_error_number_;
   bool is_bad_ = false;
+  bool holds_page_writeback_ = false;
   bool has_read_first_page_ = false;
   bool has_finished_steps_ = false;
   bool has_writeback_begun_ = false;

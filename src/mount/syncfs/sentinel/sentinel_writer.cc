@@ -21,13 +21,6 @@ constexpr int kMappedDescriptor = 0;
 constexpr int kSocketDescriptor = 1;
 constexpr int kWrittenDescriptor = 2;
 
-// The removal of the mapping starts the writeback.
-int modify_first_page(const FileDescriptor& file) {
-  void* const page = ::mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  return page == MAP_FAILED || ::madvise(page, 1, MADV_POPULATE_WRITE) != 0 || ::munmap(page, 1) != 0 ? errno
-                                                                                                      : 0;
-}
-
 int write_file(const FileDescriptor& file) {
   return (::fcntl(file.get(), F_GETFL) & O_DIRECT) != 0 ? write_sentinel(file) : modify_first_page(file);
 }
