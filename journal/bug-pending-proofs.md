@@ -23,6 +23,7 @@ Whoever needs a proof starts the lock's acquisition first. A request that arrive
 | A SETATTR waited for the lock that its own caller held | Its arrival is the proof | `sequential-calls-match-model` |
 | A failed write left `continuation_offset_` set, so the next sequential write was ambiguous, failed, and set it again (K132) | The offset becomes a possible size, which a barrier removes | `one-ebusy-fails-later-overwrites` |
 | A LOOKUP waited 50 ms for an installation whose proof began after 50 ms. The call then took the lock, and either blocked that proof for 5 s or was checked again without its groups | The proof starts at once, and the wait omits the time in which the own thread is runnable | `chgrp-after-remote-chown-gives-eperm`, `sequential-calls-match-model` |
+| `fsetxattr` takes the lock without a LOOKUP, so it blocked the proof that its own check needed, and gave `ESTALE` | The proof of a file that stays open starts by itself after 50 ms | `busy-job-blocks-fsetxattr` |
 | On a loaded host, the wait for a barrier ended after 250 ms. If `/proc` belonged to another PID namespace, it ended as soon as the barrier's thread began its call | `KernelCaller::has_runnable_call` decides, for up to 5 s | `one-ebusy-fails-later-overwrites` |
 | The wait for an installation counted the time in which the mount was paused (K105) | It counts at most one step for each wakeup | `OwnRequestClockTest` |
 
@@ -30,6 +31,8 @@ Whoever needs a proof starts the lock's acquisition first. A request that arrive
 
 - Starting the former owner's proof at once, alone, left `chgrp-after-remote-chown-gives-eperm` failing for 2 to 4 of 5 files at a load average of 130.
   The fix also counts an own thread that sleeps in `open_tree` or `close` as runnable, because a detached mount waits for an RCU grace period.
+- A proof after every SETATTR was not built. It would cost an untraceable `tar` a thread and a detached mount for each file.
+  So `fsetxattr` can still give `ESTALE` if it follows both changes, or its `open`, within 50 ms, or if its descriptor is of a directory.
 - Letting a barrier finish without handles was not built. A new `CachedFile` can start another barrier on the same `KernelSize`, which the old one would then end.
 
 ## Cost and limits

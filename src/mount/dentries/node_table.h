@@ -62,6 +62,12 @@ struct AnonymousLookup {
   std::uint64_t sequence_number = 0;
 };
 
+// See FileSystem::check_deferred_search.
+struct DeferredSearch {
+  std::uint32_t uid = 0;
+  InodeId directory_id = 0;
+};
+
 struct TrackedReply;
 
 struct NodeState {
@@ -85,6 +91,7 @@ struct NodeState {
   // The same for its name.
   MonotonicTime name_confirmation_time;
   std::vector<AnonymousLookup> anonymous_lookups;  // Those that returned this node.
+  std::vector<DeferredSearch> deferred_searches;   // At most one for each user.
   // Of a directory. No AnonymousLookup up to this one belongs to a rename that still holds its lock.
   std::uint64_t lock_sequence_number = 0;
   // The latest reply to a SETATTR or LINK, and its permissions. See PermissionInstaller.

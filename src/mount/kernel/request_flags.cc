@@ -31,6 +31,28 @@ void convert_syncfs_to_fsync(fuse_buf& request) {
   header->opcode = FUSE_FSYNC;
 }
 
+std::uint64_t get_resolved_node(const fuse_in_header* header) {
+  const void* body = header + 1;
+  switch (header->opcode) {
+    case FUSE_GETATTR:
+      return (static_cast<const fuse_getattr_in*>(body)->getattr_flags & FUSE_GETATTR_FH) == 0
+                 ? header->nodeid
+                 : 0;
+    case FUSE_SETATTR:
+      return (static_cast<const fuse_setattr_in*>(body)->valid & FATTR_FH) == 0 ? header->nodeid : 0;
+    case FUSE_LINK:
+      return static_cast<const fuse_link_in*>(body)->oldnodeid;
+    case FUSE_GETXATTR:
+    case FUSE_LISTXATTR:
+    case FUSE_SETXATTR:
+    case FUSE_REMOVEXATTR:
+    case FUSE_STATFS:
+      return header->nodeid;
+    default:
+      return 0;
+  }
+}
+
 }  // namespace
 
 RequestFlags extract_request_flags(fuse_buf& request) {
@@ -44,6 +66,7 @@ RequestFlags extract_request_flags(fuse_buf& request) {
                      .may_be_asynchronous = header->opcode == FUSE_READ || header->opcode == FUSE_WRITE ||
                                             header->opcode == FUSE_RELEASE ||
                                             header->opcode == FUSE_RELEASEDIR};
+  flags.resolved_node_id = get_resolved_node(header);
   if (header->opcode == FUSE_WRITE) {
     const auto* write = static_cast<const fuse_write_in*>(body);
     flags.keeps_privilege_bits = (write->write_flags & FUSE_WRITE_KILL_SUIDGID) == 0;

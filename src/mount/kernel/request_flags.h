@@ -23,6 +23,9 @@ struct RequestFlags {
   bool may_be_asynchronous = false;
   // The node of a WRITE from a system call, or 0.
   std::uint64_t written_node_id = 0;
+  // The node whose path the caller may have just resolved, if no other request for it has to precede this
+  // one, or 0.
+  std::uint64_t resolved_node_id = 0;
   // Present in the requests that can clear setuid or setgid. See Caller.
   std::optional<bool> keeps_privilege_bits;
 };
