@@ -2,9 +2,10 @@
 
 Each must appear once, contiguously, and with the length that it reports. With --control the other mount is idle.
 """
-# Properties: seconds=10 timeout=170
+# Properties: seconds=10 timeout=170 variant=write-behind
 import mmap
 import os
+import sys
 import resource
 from concurrent.futures import ThreadPoolExecutor
 
@@ -23,7 +24,7 @@ def write_under_size_limit(descriptor):
 
 
 def list_violations():
-    cluster = LocalCluster(3)
+    cluster = LocalCluster(3, mount_options="write_behind" if "--write-behind" in sys.argv else "rw")
     mount_points = [cluster.mount_volume() for _ in range(2)]
     write_file(mount_points[1] + "/source", RECORD)
     mapping = mmap.mmap(os.open(mount_points[0] + "/source", os.O_RDONLY), 0, access=mmap.ACCESS_COPY)

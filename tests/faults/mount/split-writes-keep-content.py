@@ -2,11 +2,12 @@
 
 Then two mounts that may not trace their callers append long records at once. Each must be whole, and none may fail.
 """
-# Properties: seconds=15
+# Properties: seconds=15 variant=write-behind
 import itertools
 import os
 import random
 import resource
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, TEST_DIRECTORY, LocalCluster, read_file, run_test
@@ -48,7 +49,7 @@ def append_records(path, first_value):
 
 
 def check_content():
-    cluster = LocalCluster(3)
+    cluster = LocalCluster(3, mount_options="write_behind" if "--write-behind" in sys.argv else "rw")
     paths = [f"{directory}/file" for directory in (TEST_DIRECTORY, cluster.mount_volume())]
     expected, actual = ((make_random_writes(path), read_file(path)) for path in paths)
     if actual != expected:
