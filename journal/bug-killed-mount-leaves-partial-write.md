@@ -11,4 +11,7 @@ Every other request of a split call is written through.
 `AppendGatherer` was considered and not used. It recognizes a call's first request by its content, so an overwrite of repeated bytes that crosses the end of the file could be written twice.
 
 Costs, only with `write_behind`: a call above the budget of 4 to 16 MiB is no longer buffered, and a gathered call that does not fit fails with `ENOSPC` instead of a short count.
-The mount cannot gather the call of a caller that it may not trace, or an asynchronous one, so each of its requests still counts as one write.
+The mount cannot gather the call of a caller that it may not trace, or an asynchronous one. It writes such a request through if it may be full or follows a full one (`hidden-caller-leaves-partial-write`).
+That misses a vectored call of such a caller that the kernel splits before 1 MiB, since nothing shows the number of its buffers.
+
+`split-buffered-writes-match-counts` and the variants `.write-behind` of `split-writes-keep-content` and `split-appends-stay-whole` check the gathered content.

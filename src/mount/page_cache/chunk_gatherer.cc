@@ -51,12 +51,15 @@ bool may_fill_request(std::uint64_t length, std::uint64_t buffer_count) {
 }
 
 std::size_t ChunkGatherer::remove_written_prefix(KernelWrite& write) {
+  const bool may_be_full = may_fill_request(write.content.size(), 1);
+  write.may_be_partial = may_be_full || write.offset == continuation_offset_;
+  continuation_offset_ = may_be_full ? std::optional(write.arrival.end) : std::nullopt;
   const std::size_t length = std::min(gathered_.content.size(), write.content.size());
   if (length == 0 || write.thread_id != gathered_.thread_id || write.offset != gathered_.offset ||
       !write.content.view().starts_with(gathered_.content.view().substr(0, length)) ||
       read_write_call_count(write.thread_id) != gathered_.write_call_count)
     return 0;
-  write.may_buffer = false;
+  write.may_be_partial = true;
   gathered_.offset = write.offset += length;
   gathered_.content = gathered_.content.slice(length, SIZE_MAX);
   write.content = write.content.slice(length, SIZE_MAX);
@@ -74,11 +77,12 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   const bool may_be_full = may_fill_request(request_length, call.is_vectored_write() ? call.arguments[2] : 1);
   const bool may_have_more =
       call.has_single_buffer() ? call.arguments[2] > request_length : call.is_vectored_write();
+  if (call.has_single_buffer()) write.may_be_partial = may_have_more;
   if (!may_have_more) co_return;
   std::optional<std::uint64_t> call_end;
   if (write.may_buffer && write.arrival.may_append)
     call_end = co_await find_bufferable_end(kernel, call, write.thread_id, write.arrival.offset);
-  write.may_buffer = call_end == write.arrival.end;
+  write.may_be_partial = call_end != write.arrival.end;
   if (call_end ? *call_end <= write.arrival.end : !may_need_gathering(write) || !may_be_full) co_return;
   const std::uint64_t end = call_end.value_or(get_chunk_start(get_chunk_index(write.arrival.end) + 1));
 
@@ -96,7 +100,8 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   if (!call_count) co_return;
   gathered_ = {write.thread_id, *call_count, write.arrival.end, Bytes(std::move(*rest))};
   write.content = concatenate({write.content, gathered_.content});
-  write.may_buffer = write.is_indivisible = call_end.has_value();
+  write.is_indivisible = call_end.has_value();
+  write.may_be_partial = !write.is_indivisible;
   // A fatal signal can end the call early, so the mount raises the size itself.
   write.arrival.extends_kernel_size = false;
 }
