@@ -122,8 +122,12 @@ class LossAcceptor {
     const Status status = co_await removal;
     // A client has removed or replaced the name since it was read.
     if (status.code() == ErrorCode::kNotFound || status.code() == ErrorCode::kStaleHandle) co_return {};
-    if (status) log_acceptance_(directory.path / entry.name, /*is_removed=*/true);
-    co_return status;
+    if (!status) {
+      co_return make_error(status.code(), "cannot remove {}: {}",
+                           escape_name((directory.path / entry.name).native()), status.error().to_string());
+    }
+    log_acceptance_(directory.path / entry.name, /*is_removed=*/true);
+    co_return {};
   }
 
   Client client_;

@@ -93,8 +93,8 @@ class NameRepair {
       if (!report.is_complete() || widening_ids != options.widening_directory_ids)
         co_return Error{ErrorCode::kUnavailable, "a handoff or a widening changed records during the check"};
       // The other repairs count names, so every entry must first belong to a directory.
-      for (const InodeId directory_id : report.lost_wide_directory_ids)
-        SHOAL_CO_TRY(co_await repair_wide_entries(directory_id));
+      for (const auto& [directory_id, project_id] : report.lost_wide_directories)
+        SHOAL_CO_TRY(co_await repair_wide_entries(directory_id, project_id));
       // Link counts prevent the loss of files, and do not depend on /lost+found.
       if (!needs_pass_) SHOAL_CO_TRY(co_await repair_link_counts(report));
       if (needs_pass_) continue;
@@ -142,7 +142,7 @@ class NameRepair {
   }
 
   // No widening begins on a fenced set, so a narrow directory stays narrow.
-  Task<Status> repair_wide_entries(InodeId directory_id) {
+  Task<Status> repair_wide_entries(InodeId directory_id, std::optional<ProjectId> project_id) {
     pb::SetRequest request;
     request.set_get_inode(directory_id);
     const SetReply reply = co_await session_.router.call_slot(get_slot(directory_id), request);
@@ -152,9 +152,12 @@ class NameRepair {
       if (reply.response.inode().attributes().directory().spread() != pb::SPREAD_NARROW) co_return {};
       co_return co_await remove_wide_entries(directory_id);
     }
-    SHOAL_CO_ASSIGN(const ProjectId project_id, co_await find_project_of_entries(directory_id));
+    // The directory's own entries are the last resort: those of /lost+found keep the projects of their files.
+    if (!project_id) {
+      SHOAL_CO_ASSIGN(project_id, co_await find_project_of_entries(directory_id));
+    }
     request.mutable_repair_directory()->set_directory_id(directory_id);
-    request.mutable_repair_directory()->set_project_id(project_id);
+    request.mutable_repair_directory()->set_project_id(*project_id);
     const SlotSet home_slots(Interval{get_slot(directory_id), get_slot(directory_id) + 1});
     SHOAL_CO_TRY(co_await session_.router.call_owners(home_slots, request));
     record_repair(fmt::format("created the lost wide directory {}", directory_id));

@@ -128,7 +128,8 @@ class SuspectList {
     report_.leaked_chunk_count += finding.leaked_chunk_count;
     for (Fault& fault : finding.faults) report_.add_fault(std::move(fault));
     if (finding.misnamed_inode) report_.add_misnamed_inode(*std::move(finding.misnamed_inode));
-    if (finding.is_lost_wide_directory) report_.lost_wide_directory_ids.insert(std::get<InodeId>(name));
+    if (finding.is_lost_wide_directory)
+      report_.lost_wide_directories[std::get<InodeId>(name)] = finding.named_project_id;
   }
 
   FsckReport& report_;

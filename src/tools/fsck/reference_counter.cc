@@ -98,6 +98,8 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
   finding.is_lost_wide_directory =
       inode.wide_entry_count > 0 &&
       (!inode.attributes || inode.attributes->directory().spread() == pb::SPREAD_NARROW);
+  if (finding.is_lost_wide_directory && !inode.references.empty())
+    finding.named_project_id = inode.references.front().project_id;
   if (!inode.attributes) {
     if (inode_id == kRootInodeId)
       add_fault(finding, FaultKind::kMissingInode, "the root directory is missing");

@@ -21,6 +21,7 @@ struct Finding {
   std::uint64_t leaked_chunk_count = 0;
   std::optional<MisnamedInode> misnamed_inode;
   bool is_lost_wide_directory = false;
+  std::optional<std::uint64_t> named_project_id;  // Of a lost wide directory, from an entry that names it.
 
   friend bool operator==(const Finding&, const Finding&) = default;
 };

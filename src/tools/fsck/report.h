@@ -101,7 +101,7 @@ struct FsckReport {
   void add_misnamed_inode(MisnamedInode inode);
   [[nodiscard]] bool is_clean() const { return fault_count == 0; }
   [[nodiscard]] bool has_repairable_names() const {
-    return !misnamed_inodes.empty() || !cyclic_directory_ids.empty() || !lost_wide_directory_ids.empty();
+    return !misnamed_inodes.empty() || !cyclic_directory_ids.empty() || !lost_wide_directories.empty();
   }
   [[nodiscard]] bool is_complete() const { return unverified_count == 0 && !may_have_missed_slots; }
 
@@ -110,9 +110,10 @@ struct FsckReport {
   std::set<std::string> unrepairable_blob_keys;
 
   // The faults that a repair acts on.
-  std::vector<MisnamedInode> misnamed_inodes;       // At most kMaxMisnamedInodeCount.
-  std::set<std::uint64_t> cyclic_directory_ids;     // One of each cycle.
-  std::set<std::uint64_t> lost_wide_directory_ids;  // They have wide entries, but are missing or narrow.
+  std::vector<MisnamedInode> misnamed_inodes;    // At most kMaxMisnamedInodeCount.
+  std::set<std::uint64_t> cyclic_directory_ids;  // One of each cycle.
+  // They have wide entries, but are missing or narrow. With the project in an entry that names each.
+  std::map<std::uint64_t, std::optional<std::uint64_t>> lost_wide_directories;
 
   // These are not faults.
   std::map<std::string, std::uint64_t> repaired_blob_counts;  // By server name. No count is 0.
