@@ -7,13 +7,14 @@
 
 namespace shoal {
 
-inline SlotSet get_complement(const SlotSet& slots) {
-  SlotSet other_slots;
-  Slot begin = 0;
-  for (const Interval& interval : slots.get_intervals())
-    other_slots.add({std::exchange(begin, interval.end), interval.begin});
-  other_slots.add({begin, kSlotCount});
-  return other_slots;
+// Returns the values below `end` that `values` lacks.
+inline IntervalSet get_complement(const IntervalSet& values, std::uint32_t end = kSlotCount) {
+  IntervalSet other_values;
+  std::uint32_t begin = 0;
+  for (const Interval& interval : values.get_intervals())
+    other_values.add({std::exchange(begin, interval.end), interval.begin});
+  other_values.add({begin, end});
+  return other_values;
 }
 
 }  // namespace shoal

@@ -24,14 +24,14 @@ CatalogTicker::CatalogTicker(LeaderContext& context) : context_(context) {
   tasks_.spawn(restart_histories());
 }
 
-// Time without a leader is not counted, which only keeps history longer.
+// Time without a leader, or with a paused one, is not counted, which only keeps history longer.
 Task<> CatalogTicker::log_ticks() {
   for (MonotonicTime tick_time = context_.loop.now();;) {
     co_await sleep_for(context_.loop, kTickPeriod);
     const Duration elapsed_time = context_.loop.now() - std::exchange(tick_time, context_.loop.now());
     if (context_.is_fenced() || list_ticking_catalogs(context_.state).empty()) continue;
     pb::SetCommand command;
-    command.set_advance_catalogs(elapsed_time.count());
+    command.set_advance_catalogs(std::min(elapsed_time, 2 * kTickPeriod).count());
     static_cast<void>(co_await context_.propose(command));
   }
 }

@@ -8,7 +8,7 @@
 // entries, and then marks the directory wide. No client reads the copies before that. An attempt that stalls
 // is aborted, and the directory can change until the next one, which replaces every copy. Attempts are
 // repeated until one finishes, and the directory's removal waits for that, so no copy outlives its directory.
-// Entries are copied, and afterwards removed from the home, in pages of kEntryPageSize.
+// Entries are copied, and afterwards removed from the home, in pages of at most kEntryPageSize.
 //
 // A revival can undo a widening at the home: the next one then replaces all attachments and copies. It can
 // also undo the copy at another set, so the home keeps its entries until every replica of every set has the

@@ -42,4 +42,17 @@ void record_witnessed_clock(SetState& state, const pb::SetClock& reported) {
     state.witnessed_clocks.raise_clock(reported.set_id(), std::min(reported.clock(), state.get_clock()));
 }
 
+Timestamp get_certain_clock(const pb::SetIdentity& identity) {
+  return identity.has_unleased_commands() ? identity.unleased_commands().previous_clock()
+                                          : identity.uncertain_after();
+}
+
+bool proves_loss(const pb::SetIdentity& identity, Timestamp witnessed_clock) {
+  // Unleased commands may have been committed, so only the period before the first is known to have no entry.
+  const pb::UnleasedCommands& unleased = identity.unleased_commands();
+  return identity.has_uncertain_after() &&
+         (witnessed_clock > identity.uncertain_after() ||
+          (witnessed_clock > unleased.previous_clock() && witnessed_clock < unleased.first_clock()));
+}
+
 }  // namespace shoal

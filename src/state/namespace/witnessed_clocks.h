@@ -28,4 +28,10 @@ class WitnessedClocks {
 // Ignores the set's own clock. The command's clock must include `reported`.
 void record_witnessed_clock(SetState& state, const pb::SetClock& reported);
 
+// Returns the clock up to which an uncertain election has dropped no entry. Requires uncertain_after.
+Timestamp get_certain_clock(const pb::SetIdentity& identity);
+
+// True if the set has had an uncertain election, whose log lacked the entry with `witnessed_clock`.
+bool proves_loss(const pb::SetIdentity& identity, Timestamp witnessed_clock);
+
 }  // namespace shoal

@@ -70,13 +70,19 @@ Task<Result<SetDescriptions>> describe_sets(Router& router) {
   co_return descriptions;
 }
 
+SlotSet get_owned_slots(const pb::SetIdentity& identity) {
+  SlotSet slots;
+  for (const pb::SlotAssignment& assignment : identity.assignments()) {
+    if (assignment.set_id() == identity.set_id()) slots.add(Interval{assignment.begin(), assignment.end()});
+  }
+  return slots;
+}
+
 SlotSet get_revived_slots(const SetDescriptions& descriptions) {
   SlotSet slots;
   for (const auto& [set_id, description] : descriptions) {
-    if (!description.identity().has_lost_after()) continue;
-    for (const pb::SlotAssignment& assignment : description.identity().assignments()) {
-      if (assignment.set_id() == set_id) slots.add(Interval{assignment.begin(), assignment.end()});
-    }
+    for (const pb::SlotLoss& loss : description.identity().slot_losses()) slots.add(SlotSet(loss.slots()));
+    if (description.identity().has_lost_after()) slots.add(get_owned_slots(description.identity()));
   }
   return slots;
 }

@@ -22,6 +22,7 @@ Task<Result<SetDescriptions>> describe_sets(Router& router);
 
 // Returns the slots of the sets that may have lost changes since the last recovery.
 SlotSet get_revived_slots(const SetDescriptions& descriptions);
+SlotSet get_owned_slots(const pb::SetIdentity& identity);
 
 // The tables that hold files, directories and intents.
 constexpr std::array kScannedTables = {

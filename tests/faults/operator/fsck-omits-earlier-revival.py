@@ -8,7 +8,14 @@ import sys
 
 from harness import Cluster, require, run_test
 from harness.fixtures import start_from_fixture
-from harness.lost_appends import APPEND_SIZE, append_content, append_without_member, check_damage_report
+from harness.lost_appends import (
+    APPEND_SIZE,
+    PATHS,
+    append_content,
+    append_without_member,
+    check_damage_report,
+    read_content,
+)
 
 
 def create_revived_volume(cluster):
@@ -28,10 +35,11 @@ def check_fsck():
         return "the intact file from after the revival is unreadable"
     if violation := check_damage_report(cluster):
         return violation
-    # The accepted files are no fault, so only a forced recovery checks them again.
+    contents = [read_content(cluster.connect_client(raises_errors=True), path) for path in PATHS]
     cluster.run_checked("fsck", "--repair")
-    cluster.run_admin("fsck", "--repair", "--force")
-    return check_damage_report(cluster)
+    cluster.run_checked("fsck", "--repair", "--force")
+    if contents != [read_content(cluster.connect_client(), path) for path in PATHS]:
+        return "a recovery without a loss has changed the accepted files"
 
 
 run_test(check_fsck)

@@ -1,0 +1,29 @@
+"""A set whose members fail together, and return without any loss."""
+import sys
+
+from . import remove_host_marks, require_within
+
+
+def confirm_members(cluster, set_id, absent_member, rebooted_members):
+    """Starts the stopped nodes `rebooted_members` as after a reboot, confirms them, and then starts `absent_member`."""
+    for node in rebooted_members:
+        remove_host_marks(node.data_directory)
+        node.start()
+
+    def try_confirmation():
+        cluster.run_admin("confirm-disks", "--accept-data-loss", "--only", set_id, is_quiet=True)
+        return cluster.get_set(set_id)["leader"] in [node.name for node in rebooted_members]
+
+    require_within(try_confirmation, 60, "an election after the confirmation")
+    absent_member.start()
+
+
+def confirm_or_revive_set(cluster, set_id):
+    """Stops the set, and confirms two members. With --revival, revives it from its leader, which starts a recovery."""
+    leader = cluster[cluster.get_leader(set_id)]
+    followers = [cluster[name] for name in cluster.list_members(set_id) if name != leader.name]
+    cluster.stop_nodes(*cluster.list_members(set_id))
+    if "--revival" in sys.argv:
+        cluster.revive_set(set_id, leader, followers)
+    else:
+        confirm_members(cluster, set_id, leader, followers)
