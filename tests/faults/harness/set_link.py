@@ -14,15 +14,15 @@ SOURCE_GID = 4242
 
 
 class Link:
-    """A TCP proxy for the connections that processes with SOURCE_GID open to `addresses`."""
+    """A TCP proxy for the connections that processes with `source_gid` open to `addresses`."""
 
-    def __init__(self, addresses):
+    def __init__(self, addresses, source_gid=SOURCE_GID):
         self.delay_s, self.bytes_per_second, self.byte_count = 0, float("inf"), 0
         self.is_up, rules = threading.Event(), ""
         self.is_up.set()
         for host, port in (address.split(":") for address in addresses):
             listener = socket.create_server((host, 0))
-            rules += f"meta skgid {SOURCE_GID} tcp dport {port} dnat to {host}:{listener.getsockname()[1]}\n"
+            rules += f"meta skgid {source_gid} tcp dport {port} dnat to {host}:{listener.getsockname()[1]}\n"
             start_thread(self.accept_connections, listener, (host, int(port)))
         script = f"table ip link {{\nchain output {{\ntype nat hook output priority -100\n{rules}}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
