@@ -41,3 +41,8 @@ A pass after a SETATTR waits for one barrier. On an overloaded host, a LOOKUP af
 
 The single `EBUSY` of `stat` in K104 fits the first row, and K133's failures in a row fit the fourth. Neither was reproduced, and K104's `ftruncate` stays undiagnosed.
 If another call holds the root's lock for over 50 ms, the first `chgrp` or `chmod` of a new owner outside the PID namespace is still checked without its supplementary groups.
+
+## The test of the kind
+
+`sequential-calls-match-model` makes seeded calls that never overlap, on three mounts. Each caller then exits, sleeps or computes. In 0.4.0, 9 of 36 sequences failed with closed files, and 12 of 88 with open ones.
+`varied-callers-match-model` adds traced callers, killed readers, overlayfs and root squash. Any error fails a sequence, and so does a call of over 15 s.
