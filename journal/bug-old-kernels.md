@@ -29,3 +29,15 @@ The overloaded host gave the guest less than two cores, so most of the 365 mount
 | `syncfs-returns-while-barrier-is-arming` | Showed [a bug of every kernel](bug-process-exit-fails-barrier.md), and was not repeated |
 | `cached-read-mixes-two-writes` | Failed. That is the known issue before 6.6 |
 | `direct-read-ends-during-writeback` | No verdict. From reading, it needs `mmap` of a descriptor with direct I/O, which 6.1 lacks. On 6.12 it had not finished when the run ended, which is not diagnosed |
+
+## In CI
+
+`scripts/run-on-kernel.sh` automates steps 1 to 4, with one change. A slowed clock still runs while the host starves the guest, so a loaded host would cause timeouts.
+QEMU's `-icount` advances the clock by instructions instead, but runs all cores on one thread.
+
+| Setting | Result |
+|---|---|
+| 1 ns for each instruction, one core | `growth-beside-recall-kills-users-of-mapping` had no verdict after 18 minutes |
+| 1 ns, two cores | `writeback-during-arming-disables-mappings` showed its bug |
+| 2 ns, four cores | The growth test showed its bug after 24 s of its 60, and 6 minutes of the host. With parallel cores and a slowed clock it took 3 s, and 80 s |
+| 2 ns, two cores | `exec-after-asynchronous-read-deadlocks-mount` showed its bug |
