@@ -164,6 +164,9 @@ Task<> MoveSender::run_outgoing_moves() {
   while (true) {
     Status status = co_await verify_ownership();
     if (status) status = co_await adopt_missed_moves();
+    // The fence stops the batches, whose reply would show a handoff that the election has dropped.
+    if (status && context_.state.get_identity().has_uncertain_after() && is_in_phase(pb::MOVE_PHASE_COPYING))
+      status = co_await recover_lost_handoff(context_.moves.get_outgoing()->move());
     if (!status) {
       co_await sleep_for(context_.loop, kRetryDelay);
       continue;

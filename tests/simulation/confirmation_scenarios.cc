@@ -1,0 +1,194 @@
+// Confirmations of disks that were restored from a snapshot, and the recoveries that they start.
+#include "simulation/failure.h"
+#include "simulation/scenario.h"
+#include "simulation/set_traffic.h"
+#include "simulation/test_bed.h"
+
+namespace shoal::simulation {
+namespace {
+
+constexpr SetId kRestoredSetId = 2;
+constexpr std::size_t kLargeFileSize = 12 * kChunkSize;
+
+// The history does not cover its calls, since a confirmation undoes some.
+class ConfirmationTestBed {
+ public:
+  explicit ConfirmationTestBed(Simulation& simulation)
+      : test_bed(simulation, make_options(), kNoWorkers), simulation_(simulation) {}
+
+  template <typename T>
+  void expect_success(Task<T> task, std::string_view action) {
+    const Status status = to_status(simulation_.run_task(std::move(task)));
+    if (!status) fail_scenario("{} failed: {}", action, status.error().to_string());
+  }
+
+  ClientConnection connect_client() {
+    return test_bed.connect_client(fmt::format("confirmation-client{}", ++name_count_));
+  }
+
+  InodeId create_directory(SetId set_id) {
+    while (true) {
+      const Location location{kRootInodeId, fmt::format("directory{}", ++name_count_)};
+      const InodeId directory_id =
+          expect_value(simulation_.run_task(get_client().create(location, {.mode = S_IFDIR | 0755})), "mkdir")
+              .inode_id;
+      if (test_bed.find_owner(get_slot(directory_id)) == set_id) return directory_id;
+    }
+  }
+
+  Location create_file(SetId set_id) {
+    const Location location{create_directory(set_id), "file"};
+    expect_success(get_client().create(location, {.content = Bytes(std::string("content"))}), "a creation");
+    return location;
+  }
+
+  std::unique_ptr<OpenFile> open_file(Client& client, const Location& location) {
+    return client.open_file(expect_value(simulation_.run_task(client.lookup(location)), "lookup").inode_id);
+  }
+
+  void write_large_file(const Location& location, char byte) {
+    const std::unique_ptr<OpenFile> file = open_file(get_client(), location);
+    expect_success(file->write(0, Bytes(std::string(kLargeFileSize, byte))), "a write");
+  }
+
+  // Of two members of the restored set.
+  void take_snapshots() {
+    members_ = cluster.list_members(kRestoredSetId);
+    for (Node* node : {members_[0], members_[1]}) images_[node] = node->machine.get_disk_image().clone();
+  }
+
+  void confirm_snapshots() {
+    for (Node* node : cluster.list_nodes()) node->machine.lose_power();
+    for (auto& [node, image] : images_) {
+      node->machine.get_disk_image() = std::move(image);
+      node->machine.lose_power();
+    }
+    for (Node* node : cluster.list_nodes()) {
+      if (node != members_[2]) cluster.start_node(*node);
+    }
+    simulation_.run_for(2s);
+    simulation_.run_task(cluster.confirm_disks());
+    expect_true(
+        simulation_.run_until([this] { return cluster.find_leader(kRestoredSetId) != nullptr; }, 1min),
+        "the confirmed members have elected no leader");
+    simulation_.run_for(2s);
+    Cluster::erase_disk(*members_[2]);
+    cluster.start_node(*members_[2]);
+  }
+
+  void expect_recovery() {
+    expect_true(cluster.wait_until_healthy().volume().incarnation().id() != 0,
+                "the loss has started no recovery");
+  }
+
+  Client& get_client() { return test_bed.get_client(); }
+
+  TestBed test_bed;
+  Cluster& cluster = test_bed.get_cluster();
+
+ private:
+  static ClusterOptions make_options() {
+    ClusterOptions options{.set_count = 2, .widening_threshold = 16};
+    options.controller.high_water_mark_interval = 24h;  // A mark would refute the snapshots.
+    return options;
+  }
+
+  Simulation& simulation_;
+  NodeList members_;
+  std::map<Node*, simulator::DiskImage> images_;
+  int name_count_ = 0;
+};
+
+// With kDropsDecision the restored set has the new name, and otherwise the old one.
+template <bool kDropsDecision>
+void run_dropped_transaction(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location source = bed.create_file(kDropsDecision ? 1 : kRestoredSetId);
+  const Location destination{bed.create_directory(kDropsDecision ? kRestoredSetId : 1), "file"};
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  bed.expect_success(bed.connect_client().client.rename(source, destination), "a rename");
+  simulation.run_for(simulation.get_random().choose_value<Duration>({300ms, 10s}));
+  bed.confirm_snapshots();
+  bed.expect_recovery();
+  bed.cluster.expect_clean_fsck();
+}
+
+// A backup from before the confirmation lacks its election, whose evidence the sets still have.
+void run_restore_after_dropped_intent(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location source = bed.create_file(kRestoredSetId);
+  const Location destination{bed.create_directory(1), "file"};
+  pb::ConfigRequest restore;
+  restore.set_restore_backup(
+      expect_value(simulation.run_task(bed.cluster.get_admin().export_backup()), "a backup"));
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  bed.expect_success(bed.get_client().rename(source, destination), "a rename");
+  bed.confirm_snapshots();
+  bed.expect_recovery();
+  Client& client = bed.connect_client().client;
+  bed.expect_success(client.lookup(destination), "a lookup");
+  for (Node* node : bed.cluster.list_config_nodes()) Cluster::erase_disk(*node);
+  bed.cluster.start_all_nodes();
+  bed.expect_success(bed.cluster.get_admin().call(restore), "restoring the store");
+  bed.cluster.wait_until_healthy();
+  simulation.run_for(10s);
+  bed.expect_success(client.unlink(destination), "a removal after the restore");
+}
+
+template <SetId kInodeSetId>
+void run_dropped_striped_write(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location location = bed.create_file(kInodeSetId);
+  bed.write_large_file(location, 'o');
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  bed.write_large_file(location, 'n');
+  bed.confirm_snapshots();
+  bed.expect_recovery();
+  const std::unique_ptr<OpenFile> file = bed.open_file(bed.connect_client().client, location);
+  expect_code(simulation.run_task(file->read(0, kLargeFileSize)), ErrorCode::kIo, "a read of mixed content");
+}
+
+// The drained set has been removed with all its evidence, unless the store never learns of the handoff.
+template <SetId kDrainedSetId, bool kIsRecorded>
+void run_dropped_move(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location location = bed.create_file(kDrainedSetId);
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  {
+    PacketGate handoffs(simulation, [](const SetPacket& packet) {
+      return packet.is_request(pb::SetRequest::kImportBatch) && packet.request.import_batch().has_handoff();
+    });
+    bed.expect_success(bed.cluster.drain_set(kDrainedSetId), "draining a set");
+    handoffs.expect_packet();
+    if (!kIsRecorded) {
+      for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+    }
+    handoffs.release();
+  }
+  simulation.run_for(kIsRecorded ? 1min : 1s);
+  bed.confirm_snapshots();
+  bed.expect_recovery();
+  // A destination that has dropped a move has lost its files.
+  if (kDrainedSetId != kRestoredSetId) return;
+  const std::unique_ptr<OpenFile> file = bed.open_file(bed.connect_client().client, location);
+  expect_true(expect_value(simulation.run_task(file->read(0, 100)), "a read").view() == "content",
+              "the moved file has other content");
+  bed.cluster.expect_clean_fsck();
+}
+
+const DirectedScenarios kScenarios{
+    {"confirmation-drops-intent", run_dropped_transaction<false>},
+    {"confirmation-drops-decision", run_dropped_transaction<true>},
+    {"confirmation-drops-chunks", run_dropped_striped_write<1>},
+    {"confirmation-drops-chunks-and-inode", run_dropped_striped_write<kRestoredSetId>},
+    {"confirmation-drops-incoming-move", run_dropped_move<1, true>},
+    {"confirmation-drops-incoming-handoff", run_dropped_move<1, false>},
+    {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
+    {"restore-after-dropped-intent", run_restore_after_dropped_intent}};
+
+}  // namespace
+}  // namespace shoal::simulation
