@@ -98,17 +98,21 @@ bool ClosedFileCollector::find_orphans() {
   const auto add_orphan = [&](std::string_view key, std::string_view /*value*/) {
     cursor_ = std::string(key) + '\0';
     const InodeId inode_id = parse_inode_id(key);
-    if (state.owns(get_slot(inode_id)) && !orphans_.contains(inode_id)) {
+    const auto unlinked_at = read_big_endian<Timestamp>(key, 1);
+    // A recovery may have undone an earlier unlink.
+    if (const auto known = orphans_.find(inode_id);
+        state.owns(get_slot(inode_id)) &&
+        (known == orphans_.end() || known->second.unlinked_at != unlinked_at)) {
       const Result<pb::Inode> inode = get_inode(state, inode_id);
       const std::uint64_t size = inode ? inode->attributes().size() : 0;
-      const Orphan orphan{.unlinked_at = read_big_endian<Timestamp>(key, 1),
+      const Orphan orphan{.unlinked_at = unlinked_at,
                           .found_at = now,
                           .open_until = now,
                           .next_poll_time = now + kRenewalTimeout - kPollPeriod,
                           .space = inode ? estimate_file_space(*inode) : FileSpace(),
                           .is_striped = size > kChunkSize,
                           .project_id = inode ? inode->attributes().project_id() : kNoProject};
-      orphans_.emplace(inode_id, orphan);
+      orphans_.insert_or_assign(inode_id, orphan);
       unlinked_space_ += orphan.space;
     }
     return ++key_count < kBatchKeyCount;

@@ -8,7 +8,7 @@ namespace {
 void add_reads(const pb::SetCommand& command, ReadSet& reads) {
   for (const std::string& key : command.collect_garbage().keys()) {
     const Table table = get_table(key);
-    if (table == Table::kRetry) reads.keys.push_back(key);
+    if (table == Table::kRetry || table == Table::kOrphan) reads.keys.push_back(key);
     if (table == Table::kOrphan) reads.add_inode(parse_inode_id(key));
     if (table == Table::kOrphan || table == Table::kTruncated) reads.add_block_map(parse_inode_id(key));
   }

@@ -84,9 +84,10 @@ Status add_handoff(SetState& state, pb::ImportBatch& batch) {
   for (const auto& [project_id, retention] : state.retentions.get_all())
     *handoff.add_retentions() = retention;
   // The lost history may have cancelled the move, and have changed the slots afterwards.
-  if (const pb::SetIdentity& identity = state.get_identity();
-      identity.has_lost_after() && identity.lost_after() != kNoKnownLoss)
-    handoff.set_lost_after(identity.lost_after());
+  if (const pb::SetIdentity& identity = state.get_identity(); identity.has_lost_after()) {
+    handoff.set_lost_after(std::min(
+        identity.lost_after(), identity.has_uncertain_after() ? get_certain_clock(identity) : kNoKnownLoss));
+  }
   *handoff.mutable_witnessed_clocks() = state.witnessed_clocks.list_clocks();
   for (auto [pin_id, pin] : state.pins.get_all()) {
     const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));

@@ -9,6 +9,11 @@ namespace shoal {
 namespace {
 
 Status collect_orphan(SetState& state, const std::string& key) {
+  if (state.command_version >= 4) {
+    // A recovery may have undone this unlink, and a later one has its own record and time.
+    SHOAL_ASSIGN(const std::optional<std::string_view> record, state.store.find(key));
+    if (!record) return {};
+  }
   SHOAL_ASSIGN(std::optional<pb::Inode> inode, find_inode(state, parse_inode_id(key)));
   if (inode && inode->attributes().link_count() == 0) {
     // A snapshot between the unlink and now has no name for the file, and must not keep its content.

@@ -20,10 +20,10 @@ def confirm_members(cluster, set_id, absent_member, rebooted_members):
 
 def confirm_or_revive_set(cluster, set_id):
     """Stops the set, and confirms two members. With --revival, revives it from its leader, which starts a recovery."""
+    members = [cluster[name] for name in cluster.list_members(set_id)]
     leader = cluster[cluster.get_leader(set_id)]
-    followers = [cluster[name] for name in cluster.list_members(set_id) if name != leader.name]
-    cluster.stop_nodes(*cluster.list_members(set_id))
+    cluster.stop_nodes(*(node.name for node in members))
     if "--revival" in sys.argv:
-        cluster.revive_set(set_id, leader, followers)
+        cluster.revive_set(set_id, leader, [node for node in members if node is not leader])
     else:
-        confirm_members(cluster, set_id, leader, followers)
+        confirm_members(cluster, set_id, members[0], members[1:])
