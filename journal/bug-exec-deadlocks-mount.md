@@ -35,6 +35,7 @@ The search for direct readers runs on a pool thread with its own inspector, so a
 ## Cost and limits
 
 - Two context switches for each inspection of a direct read or an overwrite: the first of a handle, and those that repeat an offset.
+  At a load average of 80, the median of a repeated 4 KiB `pread` rose from 18 to 30 µs to 57 to 91 µs, in three alternating runs.
 - An `execve` that waits for one modified page takes 50 to 100 ms longer on such kernels. One with an unanswered asynchronous request stalls the loop as long, once.
 - If the worker has been abandoned and no thread can start, the loop reads directly.
 - Pool threads that read a submitter's `maps` have no such bound. An `execve` just after the check of its system call can block that process, but no other.

@@ -42,7 +42,8 @@ build_initramfs() {
   cat >root/init <<'END'
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
-for module in $(cat /modules/order); do insmod "/modules/$module.ko"; done
+# The dependencies among the modules differ between kernels.
+for pass in 1 2 3; do for module in $(cat /modules/order); do insmod "/modules/$module.ko" 2>/dev/null; done; done
 mount -t tmpfs -o mode=755 root /next
 cd /next
 mkdir -p usr etc proc sys dev run var/tmp tmp output
