@@ -81,6 +81,10 @@ A spare needs available space for the set's stored bytes. One with less capacity
 the fullest member's disk. The status warns of a set for which every spare is too small.
 Among the others, a spare is chosen by, in order: a failure domain that the set does not use, at least the set's capacity, and smallest
 capacity. One in another member's domain is taken only by `replace-server --spare`, by a revival, or for a set that already shares a domain.
+While another member's copy is pending, the domains of the departing voters count as used. A member's new disk goes to another set only if its own set cannot use it.
+
+A spare takes the index of the member that it replaces. When its copy ends, the set's leader removes the voter at that index, unless another departing voter is down.
+A departing voter is reinstated if a member is lost, its domain is unused, and it is added. `add-servers NAME` adds a removed server that is still departing.
 
 A server is reported dead after 5 s of silence, which cannot be configured. A new configuration leader counts `replacement_delay` from its election.
 

@@ -11,6 +11,18 @@ constexpr std::size_t kMaxNameAndAddressLength = 512;
 
 }  // namespace
 
+int find_member_index(const google::protobuf::RepeatedPtrField<pb::RaftMember>& members, MemberId id) {
+  return static_cast<int>(std::ranges::find(members, id, &pb::RaftMember::id) - members.begin());
+}
+
+void align_voters(wire::Membership& membership) {
+  auto& voters = *membership.mutable_voters();
+  for (int index = 0; index < std::min(voters.size(), membership.desired_members_size()); ++index) {
+    const int voter_index = find_member_index(voters, membership.desired_members(index).id());
+    if (voter_index < voters.size()) voters.SwapElements(index, voter_index);
+  }
+}
+
 std::vector<pb::RaftMember> list_members(const wire::Membership& membership) {
   std::vector<pb::RaftMember> members(membership.voters().begin(), membership.voters().end());
   members.insert(members.end(), membership.learners().begin(), membership.learners().end());
@@ -75,6 +87,7 @@ void MembershipLog::set_desired_members(std::uint64_t version, std::vector<pb::R
 
 bool MembershipLog::update_desired_members(wire::Membership& membership) const {
   if (desired_version_ <= membership.desired_version()) return false;
+  align_voters(membership);  // The log of an earlier release may have them in any order.
   membership.set_desired_version(desired_version_);
   membership.mutable_desired_members()->Assign(desired_members_.begin(), desired_members_.end());
   return true;

@@ -22,6 +22,9 @@ auto* find_member(Members& members, MemberId id) {
   return found == members.end() ? nullptr : &*found;
 }
 
+// Returns the size of `members` if it has no element with that id.
+int find_member_index(const google::protobuf::RepeatedPtrField<pb::RaftMember>& members, MemberId id);
+
 inline bool is_voter(const wire::Membership& membership, MemberId id) {
   return find_member(membership.voters(), id) != nullptr;
 }
@@ -39,6 +42,9 @@ inline VoterSwap get_voter_swap(const wire::Membership& membership) {
   return {membership.incoming_id(), membership.outgoing_id()};
 }
 
+// Moves each desired voter to its index in desired_members. The owner gives a successor the index of the
+// member that it replaces, so the voter at the index of a desired member without a vote is its predecessor.
+void align_voters(wire::Membership& membership);
 // Voters first.
 std::vector<pb::RaftMember> list_members(const wire::Membership& membership);
 // Checks a list of initial members or desired members.

@@ -26,8 +26,10 @@ int count_available_voters(const wire::Membership& membership, const MemberHealt
       membership.voters(), [&](const auto& voter) { return is_available(membership, health, voter); }));
 }
 
+// Only the last member changes its index.
 void erase_member(Members& members, MemberId id) {
-  members.erase(std::ranges::find(members, id, &pb::RaftMember::id));
+  members.SwapElements(find_member_index(members, id), members.size() - 1);
+  members.RemoveLast();
 }
 
 void remove_member(wire::Membership& membership, Members& members, MemberId id) {
@@ -78,16 +80,18 @@ void end_swap(wire::Membership& membership) {
   membership.clear_outgoing_id();
 }
 
-// Prefers an unavailable voter, and takes the leader last. During a swap, only the removal of one of its two
-// voters leaves majorities that intersect every quorum. Returns null if there is none.
+// Prefers an unavailable voter, then `predecessor_id`, and takes the leader last. During a swap, only the
+// removal of one of its two voters leaves majorities that intersect every quorum. Returns null if there is
+// none.
 const pb::RaftMember* select_undesired_voter(const wire::Membership& membership, MemberId leader_id,
-                                             const MemberHealth& health) {
+                                             const MemberHealth& health, MemberId predecessor_id) {
   const pb::RaftMember* selected = nullptr;
   for (const pb::RaftMember& voter : membership.voters()) {
     if (is_desired(membership, voter.id())) continue;
     if (is_swapping(membership) && std::ranges::count(get_voter_swap(membership), voter.id()) == 0) continue;
     if (!is_available(membership, health, voter)) return &voter;
-    if (selected == nullptr || selected->id() == leader_id) selected = &voter;
+    if (selected != nullptr && selected->id() == predecessor_id) continue;
+    if (selected == nullptr || selected->id() == leader_id || voter.id() == predecessor_id) selected = &voter;
   }
   return selected;
 }
@@ -95,7 +99,7 @@ const pb::RaftMember* select_undesired_voter(const wire::Membership& membership,
 // Returns 0 if none can be removed now.
 MemberId select_voter_to_remove(const wire::Membership& membership, MemberId leader_id,
                                 const MemberHealth& health) {
-  const pb::RaftMember* voter = select_undesired_voter(membership, leader_id, health);
+  const pb::RaftMember* voter = select_undesired_voter(membership, leader_id, health, /*predecessor_id=*/0);
   const bool has_surplus = membership.voters_size() > membership.desired_members_size();
   if (voter == nullptr || !(has_surplus || is_swapping(membership))) return 0;
   const int remaining_count =
@@ -120,7 +124,9 @@ bool promote_learner(wire::Membership& membership, MemberId leader_id, const Mem
     return false;
   for (const pb::RaftMember& learner : membership.learners()) {
     if (!health.caught_up_ids.contains(learner.id())) continue;
-    const pb::RaftMember* outgoing = select_undesired_voter(membership, leader_id, health);
+    const int index = find_member_index(membership.desired_members(), learner.id());
+    const MemberId predecessor_id = index < membership.voters_size() ? membership.voters(index).id() : 0;
+    const pb::RaftMember* outgoing = select_undesired_voter(membership, leader_id, health, predecessor_id);
     // A growing group swaps too: its other learners may be down, and a lost voter must not enlarge the
     // majority.
     if (outgoing != nullptr && membership.voters_size() <= membership.desired_members_size() &&
@@ -148,6 +154,7 @@ bool record_convergence(wire::Membership& membership) {
 
 MembershipStep plan_membership_step(wire::Membership& membership, MemberId leader_id,
                                     const MemberHealth& health) {
+  align_voters(membership);
   if (update_endpoints(membership) || remove_learner(membership)) return MembershipStep::kAppend;
   // A new member would be a copy of one side, and decide the dispute for it.
   if (membership.is_disputed()) return MembershipStep::kNone;

@@ -48,6 +48,8 @@ class AdminPlanner {
       server.set_is_added(true);
       *change_.add_servers() = server;
     }
+    std::erase_if(servers,
+                  [this](const pb::ServerRecord& server) { return !monitor_.is_unassigned(server); });
     const std::size_t member_count =
         servers.size() - std::min<std::size_t>(servers.size(), request.min_spare_count());
     const auto& sets = configuration_.get_sets();
@@ -84,7 +86,7 @@ class AdminPlanner {
 
   Status replace_server(const pb::ReplaceServer& request) {
     SHOAL_ASSIGN(const pb::ServerRecord* server, get_server(request.server_name()));
-    const pb::SetRecord* set = find_set_by_member_name(server->name());
+    const pb::SetRecord* set = find_set_by_member_name(*server);
     if (set == nullptr) {
       return make_error(ErrorCode::kInvalidArgument, "server {} is not a member of a set", server->name());
     }
@@ -93,7 +95,7 @@ class AdminPlanner {
 
   Status remove_server(const pb::RemoveServer& request) {
     SHOAL_ASSIGN(const pb::ServerRecord* server, get_server(request.server_name()));
-    if (const pb::SetRecord* set = find_set_by_member_name(server->name())) {
+    if (const pb::SetRecord* set = find_set_by_member_name(*server)) {
       SHOAL_TRY(replace_in_set(*set, server->name(), "", {server->name()}));
     }
     if (monitor_.find_heartbeat(server->name()) == nullptr) {
@@ -179,18 +181,25 @@ class AdminPlanner {
                           : "still holds data of a set or another volume");
   }
 
-  // By name, because the server's disk may have been replaced.
-  [[nodiscard]] const pb::SetRecord* find_set_by_member_name(const std::string& name) const {
+  // By name, because the server's disk may have been replaced. Prefers the set that has its current disk.
+  [[nodiscard]] const pb::SetRecord* find_set_by_member_name(const pb::ServerRecord& server) const {
+    const pb::SetRecord* found = nullptr;
     for (const auto& [set_id, set] : configuration_.get_sets()) {
-      if (std::ranges::count(set.members(), name, &pb::RaftMember::name) > 0) return &set;
+      if (std::ranges::count(set.members(), server.name(), &pb::RaftMember::name) == 0) continue;
+      if (found == nullptr || has_member(set, server.member_id())) found = &set;
     }
-    return nullptr;
+    return found;
   }
 
   Result<std::vector<pb::ServerRecord>> select_servers(const pb::AddServers& request) const {
     std::vector<pb::ServerRecord> servers;
     for (const std::string& name : std::set(request.server_names().begin(), request.server_names().end())) {
-      SHOAL_ASSIGN(const pb::ServerRecord* server, get_unassigned_server(name));
+      SHOAL_ASSIGN(const pb::ServerRecord* server, get_server(name));
+      // A removed server that is still departing can be added again, so that its set can keep it if its
+      // successor fails.
+      if (server->is_added() || !server->was_removed() ||
+          configuration_.find_set_of_member(server->member_id()) == nullptr)
+        SHOAL_TRY(get_unassigned_server(name));
       servers.push_back(*server);
     }
     if (!servers.empty()) return servers;

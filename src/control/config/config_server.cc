@@ -64,6 +64,8 @@ class ConfigNode {
 
   [[nodiscard]] bool is_removed() const { return replica_.get_status().role() == pb::ReplicaStatus::REMOVED; }
 
+  StopReservations& get_stop_reservations() { return node_service_->get_stop_reservations(); }
+
   Task<> prepare_to_stop() {
     co_await node_service_->announce_stop();
     co_await replica_.prepare_to_stop();
@@ -225,10 +227,12 @@ class RunningConfigServer final : public ConfigServer {
     co_await sleep_for(loop, Duration::zero());  // Leaves the node's call stack.
     former_addresses_ = options_.config_addresses;
     merge_addresses(former_addresses_, node_->get_status().config_membership().addresses());
+    const StopReservations stop_reservations = node_->get_stop_reservations();
     node_.reset();
     Status status = co_await save_former_addresses();
     if (status) status = co_await erase_replica_data(loop, disk_, index_factory_);
     if (status) status = start_node();
+    if (status) node_->get_stop_reservations() = stop_reservations;
     if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
   }
 

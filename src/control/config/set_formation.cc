@@ -46,7 +46,69 @@ ServerGroup take_group(std::vector<DomainServers>& domains) {
   return group;
 }
 
+// Without a leader's report, any member may be one.
+bool may_be_voter(const pb::Heartbeat* leader, const pb::RaftMember& member) {
+  if (leader == nullptr) return true;
+  const pb::MemberStatus* status = find_member_status(leader->replica(), member.id());
+  return status != nullptr && status->is_voter();
+}
+
+// Returns the failure domains of the desired members of `set` besides `replaced_name`.
+std::set<std::string> list_other_domains(const Configuration& configuration, const pb::SetRecord& set,
+                                         const std::string& replaced_name) {
+  std::set<std::string> domains;
+  for (const pb::RaftMember& member : set.members()) {
+    const pb::ServerRecord* server = configuration.find_server(member.name());
+    if (member.name() != replaced_name && server != nullptr) domains.insert(server->failure_domain());
+  }
+  return domains;
+}
+
+// Returns the failure domains that may hold another replica when the successor of `replaced_name` gets its
+// vote. The copies end in any order, so a departing voter counts while another member's copy is pending.
+std::set<std::string> list_used_domains(const ServerMonitor& monitor, const pb::SetRecord& set,
+                                        const std::string& replaced_name) {
+  const Configuration& configuration = monitor.get_configuration();
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  std::set<std::string> domains;
+  const auto is_other_pending = [&](const pb::RaftMember& member) {
+    return member.name() != replaced_name && (leader == nullptr || !may_be_voter(leader, member));
+  };
+  if (std::ranges::any_of(set.members(), is_other_pending)) {
+    for (const pb::RaftMember& member : set.departing_members()) {
+      const pb::ServerRecord* server = configuration.find_server(member.name());
+      if (server != nullptr && server->member_id() == member.id() && may_be_voter(leader, member))
+        domains.insert(server->failure_domain());
+    }
+    // This one has already been checked for the same index.
+    if (const pb::ServerRecord* replaced = configuration.find_server(replaced_name))
+      domains.erase(replaced->failure_domain());
+  }
+  domains.merge(list_other_domains(configuration, set, replaced_name));
+  return domains;
+}
+
+// Returns a set other than `set_id` that lists the server of `spare` with its former disk and can use the new
+// one, or null.
+const pb::SetRecord* find_waiting_set(const ServerMonitor& monitor, const pb::ServerRecord& spare,
+                                      SetId set_id) {
+  const Configuration& configuration = monitor.get_configuration();
+  for (const auto& [id, set] : configuration.get_sets()) {
+    if (id != set_id && std::ranges::count(set.members(), spare.name(), &pb::RaftMember::name) > 0 &&
+        check_spare_capacity(monitor, set, spare) &&
+        is_domain_permitted(configuration, set, spare.name(), spare))
+      return &set;
+  }
+  return nullptr;
+}
+
 }  // namespace
+
+bool is_domain_permitted(const Configuration& configuration, const pb::SetRecord& set,
+                         const std::string& replaced_name, const pb::ServerRecord& server) {
+  return configuration.shares_failure_domain(set) ||
+         !list_other_domains(configuration, set, replaced_name).contains(server.failure_domain());
+}
 
 std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std::size_t max_group_count,
                                      bool allow_shared_domains) {
@@ -66,13 +128,10 @@ Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const
                                              bool allows_shared_domain) {
   const Configuration& configuration = monitor.get_configuration();
   std::set<std::string> used_names;
-  std::set<std::string> used_domains;
   for (const pb::RaftMember& member : set.members()) {
-    const pb::ServerRecord* server = configuration.find_server(member.name());
-    if (member.name() == replaced_name || server == nullptr) continue;
-    used_names.insert(server->name());
-    used_domains.insert(server->failure_domain());
+    if (member.name() != replaced_name) used_names.insert(member.name());
   }
+  const std::set<std::string> used_domains = list_used_domains(monitor, set, replaced_name);
   const auto get_rank = [&](const pb::ServerRecord& server) {
     const bool is_smaller = is_smaller_than_set(server, set);
     return std::tuple(used_domains.contains(server.failure_domain()), is_smaller,
@@ -88,6 +147,10 @@ Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const
       status =
           make_error(ErrorCode::kNotPermitted, "spare {} is in failure domain {}, which set {} already uses",
                      spare->name(), spare->failure_domain(), set.id());
+    }
+    if (const pb::SetRecord* waiting_set = find_waiting_set(monitor, *spare, set.id())) {
+      status = make_error(ErrorCode::kNotPermitted, "the new disk of server {} is reserved for its set {}",
+                          spare->name(), waiting_set->id());
     }
     if (!status) {
       if (!best) best = status.error();

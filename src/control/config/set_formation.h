@@ -20,16 +20,23 @@ using ServerGroup = std::array<pb::ServerRecord, kReplicaCount>;
 std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std::size_t max_group_count,
                                      bool allow_shared_domains);
 
+// True unless `server`, in place of `replaced_name`, would be the first to share a failure domain with
+// another desired member of `set`.
+bool is_domain_permitted(const Configuration& configuration, const pb::SetRecord& set,
+                         const std::string& replaced_name, const pb::ServerRecord& server);
+
 // Returns the best spare to join `set` in place of the member named `replaced_name` (or of none).
 // It prefers a new failure domain, then the set's capacity, then the replaced server with a new disk.
-// The domain of another member needs `allows_shared_domain`, or a set whose members already share one.
-// Fails with kNotFound if there is no spare, and otherwise with the reason why one is unsuitable.
+// The domain of another member, or of its departing predecessor, needs `allows_shared_domain`, or a set whose
+// members already share one. A member's new disk is left to its own set, if that can use it. Fails with
+// kNotFound if there is no spare, and otherwise with the reason why one is unsuitable.
 Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
                                              const std::string& replaced_name,
                                              const std::set<std::string>& excluded_names,
                                              bool allows_shared_domain = false);
 
-// Makes `spare` a member of `set` as of configuration `version`. The member with `replaced_id` departs.
+// Makes `spare` a member of `set` as of configuration `version`. The member with `replaced_id` departs,
+// and `spare` takes its index, by which the set's leader pairs the two.
 void replace_member(pb::SetRecord& set, std::uint64_t replaced_id, const pb::ServerRecord& spare,
                     std::uint64_t version);
 

@@ -27,6 +27,8 @@ class NodeService {
 
   // From now on, stop checks count this server as unavailable. Ends the reservation of this stop.
   Task<> announce_stop();
+  // They concern the process, so a server that erases its replica passes them to its next NodeService.
+  StopReservations& get_stop_reservations() { return stop_reservations_; }
 
  private:
   Task<> serve_request(Role role, Bytes body, Responder responder);

@@ -15,7 +15,7 @@ constexpr Duration kMaxStopReservationDuration = 24h;
 
 class StopReservations {
  public:
-  explicit StopReservations(const EventLoop& loop) : loop_(loop) {}
+  explicit StopReservations(const EventLoop& loop) : loop_(&loop) {}
 
   Status update_reservation(const pb::ReserveStop& request);
   void mark_stopping() { is_stopping_ = true; }
@@ -25,7 +25,7 @@ class StopReservations {
   void add_to_status(pb::NodeStatus& status) const;
 
  private:
-  const EventLoop& loop_;
+  const EventLoop* loop_;
   // By peer name, which is empty for this server, and reservation id.
   std::map<std::pair<std::string, std::uint64_t>, MonotonicTime> expiry_times_;
   std::uint64_t first_id_ = 0;

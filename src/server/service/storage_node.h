@@ -47,6 +47,7 @@ class StorageNode {
   void request_heartbeat();
   void suggest_config_leader(const Address& address);
   Task<> prepare_to_stop();
+  StopReservations& get_stop_reservations() { return node_service_.get_stop_reservations(); }
 
   [[nodiscard]] std::uint64_t get_member_id() const { return replica_.get_status().member_id(); }
   [[nodiscard]] pb::Heartbeat make_heartbeat() const;

@@ -142,8 +142,10 @@ class RunningStorageServer final : public StorageServer {
   Task<> become_spare() {
     loop_.get_logger().info("erasing the data of former set {}", node_->get_status().replica().group_id());
     co_await sleep_for(loop_, Duration::zero());  // Leaves the node's call stack.
+    const StopReservations stop_reservations = node_->get_stop_reservations();
     Status status = co_await erase_node();
     if (status) status = start_node();
+    if (status) node_->get_stop_reservations() = stop_reservations;
     if (!status && options_.on_fatal_error) options_.on_fatal_error(status.error());
   }
 

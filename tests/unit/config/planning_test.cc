@@ -336,6 +336,34 @@ TEST_F(PlanningTest, OriginalDiskThatReturnsIsReinstated) {
   EXPECT_FALSE(must_erase("b1"));
 }
 
+TEST_F(PlanningTest, SpareInTheDomainOfADepartingVoterWaitsForItsReplacement) {
+  start_server("d1", "d");
+  create_one_set();
+  ASSERT_TRUE(remove_server("a1"));
+  start_server("a2", "a");
+  ASSERT_TRUE(add_servers());
+  const Result<pb::ChangePlan> plan = remove_server("b1");
+  ASSERT_FALSE(plan);
+  EXPECT_THAT(plan.error().message, HasSubstr("spare a2 is in failure domain a"));
+  heartbeats_.erase("a1");
+  simulation_.run_for(2 * kLivenessTimeout);
+  converge_set(1);
+  ASSERT_TRUE(remove_server("b1"));
+  EXPECT_THAT(get_member_names(1), ElementsAre("a2", "c1", "d1"));
+}
+
+TEST_F(PlanningTest, RemovedMemberIsAddedAgainAfterItsSuccessorFails) {
+  start_server("b2", "b");
+  create_one_set();
+  ASSERT_TRUE(remove_server("b1"));
+  kill_server("b2");
+  run_controller(2 * kReplacementDelay);
+  ASSERT_THAT(get_member_names(1), ElementsAre("a1", "b2", "c1"));
+  ASSERT_TRUE(execute([](auto& request) { request.mutable_add_servers()->add_server_names("b1"); }));
+  run_controller();
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
+}
+
 TEST_F(PlanningTest, MemberThatItsLeaderHearsIsNotReplaced) {
   start_server("spare", "d");
   create_one_set();

@@ -1,0 +1,18 @@
+# A replacement put two replicas in one failure domain
+
+**Found by** a model that tested the operator's tools independently: `replacement-removes-voter-of-other-rack`. Two members were retired at once, each for a
+spare in its own rack. The first finished spare displaced the member of the other rack, and the loss of one rack then stopped the set.
+
+**Cause.** Failure domains were checked on the desired members only. The set's leader, which knows no domains, removed the first undesired voter.
+
+**Fix.** The store already gave a spare the index of the member that it replaces. The leader now keeps its voters in that order (`align_voters`), and swaps a
+learner with the voter at its index. The store makes each such pair safe in any order of the copies: while another copy is pending, a spare may not be in the domain of a departing voter.
+
+**Options.** A predecessor's id or a domain in `RaftMember` changes the log's format, and the members of existing sets would lack it. Pairing the k-th learner with the
+k-th undesired voter fails when a departing voter is reinstated at another index. Promoting no learner until all have caught up makes one copy wait for another, and still has a wrong step.
+
+**Kept.** A departing voter that is down is removed first, whatever its domain: three working replicas in two domains survive more than two working replicas do.
+
+**Cost.** A spare in the domain of a departing voter is refused until that voter's replacement ends, also for a lost member.
+
+**Tests.** The script, and `PlanningTest.SpareInTheDomainOfADepartingVoterWaitsForItsReplacement`.
