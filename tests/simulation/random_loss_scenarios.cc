@@ -53,7 +53,8 @@ struct File {
   InodeId inode_id = 0;
   std::vector<Content> states{1};
   std::vector<std::pair<Location, std::size_t>>
-      names;  // With the index of the state that each has published.
+      names;              // With the index of the state that each has published.
+  bool is_small = false;  // Its changes start in the first chunk.
   bool is_removed = false;
   Duration changed_at{};
   std::unique_ptr<FileLocks> locks;
@@ -87,6 +88,9 @@ class RandomHistory {
     const bool has_missed_recovery = random_.generate_bool(0.15);
     if (has_missed_recovery) force_recovery();
     run_changes();
+    for (const InodeId directory_id : directory_ids_) {
+      if (random_.generate_bool()) widen_directory(directory_id);
+    }
     simulation_.run_for(random_.choose_value<Duration>({0s, 5s, kOrphanGracePeriod + 10s}));
     disconnect_client();
     recover_sets(test_bed_, losses);
@@ -164,6 +168,7 @@ class RandomHistory {
     }
     for (int index = 0; index < kFileCount; ++index) {
       File& file = files_.emplace_back();
+      file.is_small = random_.generate_bool(0.3);
       const Location& location = file.names.emplace_back(make_location(), 0).first;
       file.inode_id = expect_success(get_client().create(location, {}), "create").inode_id;
       for (auto count = random_.generate_below(6); count > 0; --count) change_content(file);
@@ -179,12 +184,15 @@ class RandomHistory {
       } else if (choice >= 96) {
         create_snapshot();
       } else if (choice >= 92) {
-        const InodeId directory_id = random_.choose_element(directory_ids_);
-        for (std::uint32_t index = 0; index < kWideningThreshold; ++index)
-          expect_success(get_client().create({directory_id, make_name()}, {}), "create");
+        widen_directory(random_.choose_element(directory_ids_));
       }
       simulation_.run_for(random_.choose_value<Duration>({0s, 0s, 100ms, 3s}));
     }
+  }
+
+  void widen_directory(InodeId directory_id) {
+    for (std::uint32_t index = 0; index < kWideningThreshold; ++index)
+      expect_success(get_client().create({directory_id, make_name()}, {}), "create");
   }
 
   void change_content(File& file) {
@@ -192,7 +200,7 @@ class RandomHistory {
     const std::unique_ptr<OpenFile> handle = get_client().open_file(file.inode_id);
     // A range can cross the end of a chunk.
     const std::uint64_t offset =
-        get_chunk_start(random_.generate_below(kChunkCount)) +
+        get_chunk_start(file.is_small ? 0 : random_.generate_below(kChunkCount)) +
         random_.choose_value<std::uint64_t>({0, kCellSize, 2 * kFileBlockSize, kChunkSize - kCellSize});
     const std::uint64_t end = offset + 2 * kCellSize;
     const std::uint64_t choice = random_.generate_below(10);
@@ -221,6 +229,7 @@ class RandomHistory {
       expect_success(get_client().unlink(source), "unlink");
       return;
     }
+    if (random_.generate_bool()) change_content(file);
     file.names.emplace_back(make_location(), file.states.size() - 1);
     expect_success(get_client().rename(source, file.names.back().first), "rename");
   }

@@ -25,7 +25,9 @@ void fail_set(Simulation& simulation, SetLoss& loss) {
     }
   }
   if (loss.old_image) loss.members[1]->machine.get_disk_image() = *std::exchange(loss.old_image, {});
-  if (loss.kind == Kind::kPausedLeader) loss.members.front()->machine.get_process().get_loop().resume();
+  if (loss.kind != Kind::kPausedLeader) return;
+  simulation.get_network().reconnect(loss.members.front()->get_address());
+  loss.members.front()->machine.get_process().get_loop().resume();
 }
 
 void revive_set(TestBed& test_bed, const SetLoss& loss) {
@@ -67,7 +69,10 @@ SetLoss::SetLoss(TestBed& test_bed, SetId lost_set_id, Kind loss_kind)
   members = cluster.list_members(set_id);
   std::iter_swap(members.begin(), std::ranges::find(members, cluster.find_leader(set_id)));
   if (kind != Kind::kNoSurvivor) lost_after = simulation.now();
-  if (kind == Kind::kPausedLeader) members[0]->machine.get_process().get_loop().pause();
+  if (kind == Kind::kPausedLeader) {
+    members[0]->machine.get_process().get_loop().pause();
+    simulation.get_network().isolate(members[0]->get_address());
+  }
   if (kind == Kind::kStoppedSurvivor || kind == Kind::kRestoredDisk) members[0]->machine.crash();
   if (kind == Kind::kRestoredDisk) {
     members[1]->machine.crash();
