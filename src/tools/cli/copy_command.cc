@@ -107,11 +107,18 @@ Status run_copy_command(const CopyOptions& options) {
     fmt::print(stderr, "warning: omitted {} extended attributes that the destination does not support\n",
                progress.omitted_attribute_count);
   }
+  if (progress.omitted_link_count != 0) {
+    fmt::print(
+        stderr,
+        "warning: kept {} matching files that lack their source's hard links; --overwrite links them\n",
+        progress.omitted_link_count);
+  }
   if (options.prints_json) {
     command.print_json_result({{"file_count", progress.file_count},
                                {"directory_count", progress.directory_count},
                                {"copied_bytes", progress.byte_count},
                                {"skipped_file_count", progress.skipped_file_count},
+                               {"omitted_link_count", progress.omitted_link_count},
                                {"omitted_attribute_count", progress.omitted_attribute_count}});
   } else if (!options.is_quiet) {
     fmt::print("Copied {}\n", command.format_progress());

@@ -9,13 +9,17 @@
 
 namespace shoal::tree {
 
+// True for an error that every other entry would get too.
+inline bool stops_walk(const Error& error) {
+  return error.code == ErrorCode::kTimeout || error.code == ErrorCode::kEvicted ||
+         error.code == ErrorCode::kReadOnly;
+}
+
 struct Progress {
-  // After an error that every other entry would get too, the walk stops.
   void record_error(const std::string& path, const Error& error) {
     ++error_count;
     if (!is_stopping) report_error(path, error);
-    is_stopping |= error.code == ErrorCode::kTimeout || error.code == ErrorCode::kEvicted ||
-                   error.code == ErrorCode::kReadOnly;
+    is_stopping |= stops_walk(error);
   }
 
   // Fails if there was an error or a signal.
@@ -34,6 +38,7 @@ struct Progress {
   std::uint64_t error_count = 0;
   std::uint64_t skipped_file_count = 0;       // A copy found them at its destination.
   std::uint64_t omitted_attribute_count = 0;  // Extended attributes that a copy's destination refuses.
+  std::uint64_t omitted_link_count = 0;       // Skipped files that lack a hard link of their source.
 };
 
 }  // namespace shoal::tree
