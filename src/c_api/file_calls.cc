@@ -68,6 +68,7 @@ extern "C" ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, of
                       co_await read_into_buffer(*file->file, offset, {static_cast<char*>(buffer), length}));
       SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(file->inode.inode_id));
       if ((file->flags & O_NOATIME) == 0) volume.record_read(file->inode);
+      co_await volume.get_client().wait_until_access_time_sent(file->inode.inode_id);
       co_return size;
     });
   });

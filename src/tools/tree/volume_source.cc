@@ -65,6 +65,7 @@ Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const
   }
   SHOAL_CO_TRY(authorize_copy(caller, metadata));
   posix::record_read(client, caller, inode);
+  co_await client.wait_until_access_time_sent(inode.inode_id);
   co_return std::move(metadata);
 }
 

@@ -109,7 +109,8 @@ def check_promise():
         return command_count
 
     indexes = range(check_fault("no fault"))
-    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+    # Each run mostly waits for its snapshot.
+    with concurrent.futures.ThreadPoolExecutor(24) as pool:
         list(pool.map(check_fault, [f"{index} {moment}" for index in indexes for moment in ("before", "after")]))
     check_fault("TERM rsync")
     check_fault("KILL rsync")

@@ -116,8 +116,11 @@ void TreeCommand::run_task(Task<> task) {
   loop.run_until_complete(std::move(task));
   reporter.cancel_all();
   erase_progress_line();
-  for (const auto& [config_path, connection] : connections_)
+  for (const auto& [config_path, connection] : connections_) {
+    const Status status = loop.run_until_complete(connection->client.flush_access_times());
+    if (!status) progress.record_error(config_path.string(), status.error());
     loop.run_until_complete(connection->client.disconnect(kDisconnectTimeout));
+  }
 }
 
 Task<> TreeCommand::report_progress() {
