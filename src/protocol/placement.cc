@@ -55,8 +55,12 @@ const pb::EntryName* find_entry_name(const pb::Step& step) {
   return nullptr;
 }
 
+const pb::EntryName* find_locked_name(const pb::Step& step) {
+  return step.has_hold_entry() ? &step.hold_entry().name() : find_entry_name(step);
+}
+
 Slot get_step_slot(const pb::Step& step) {
-  if (const pb::EntryName* name = find_entry_name(step)) return get_entry_slot(*name);
+  if (const pb::EntryName* name = find_locked_name(step)) return get_entry_slot(*name);
   switch (step.action_case()) {
     case pb::Step::kCreateInode:
       return step.create_inode().slot() % kSlotCount;

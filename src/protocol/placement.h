@@ -39,6 +39,10 @@ Slot get_step_slot(const pb::Step& step);
 
 // Returns the entry that `step` changes, or null if it changes an inode.
 const pb::EntryName* find_entry_name(const pb::Step& step);
+// As find_entry_name, which returns only a name that `step` changes.
+const pb::EntryName* find_locked_name(const pb::Step& step);
+// True for a step that changes nothing, and only excludes other changes.
+inline bool is_hold_step(const pb::Step& step) { return step.has_hold_parent() || step.has_hold_entry(); }
 
 // Accepts 1 to kMaxNameLength bytes other than '/' and NUL, except "." and "..".
 Status validate_name(std::string_view name);

@@ -36,7 +36,7 @@ Status validate_new_inode(const pb::NewInode& inode, std::size_t payload_size) {
 }
 
 Status validate_step(const pb::Step& step, bool is_prepared, std::size_t payload_size) {
-  if (const pb::EntryName* name = find_entry_name(step)) SHOAL_TRY(validate_name(name->name()));
+  if (const pb::EntryName* name = find_locked_name(step)) SHOAL_TRY(validate_name(name->name()));
   SHOAL_TRY(require(step.remove_directory() != kRootInodeId, "the root directory cannot be removed"));
   if (const pb::Step::RemoveEntry& remove = step.remove_entry(); remove.updates_change_time()) {
     const InodeId inode_id = remove.removed_inode_id();

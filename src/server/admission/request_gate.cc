@@ -74,7 +74,7 @@ std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, 
         recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge;
     const pb::EntryName* name = find_entry_name(intent->step());
     const bool locks_parent = name != nullptr && name->directory_id() == request.get_attributes();
-    if (intent->step().has_hold_parent() || (is_stalled && locks_parent)) continue;
+    if (is_hold_step(intent->step()) || (is_stalled && locks_parent)) continue;
     blocker.transaction = &intent->transaction();
     return blocker;
   }
@@ -204,7 +204,7 @@ Result<Duration> RequestGate::handle_blocker(const pb::SetRequest& request, cons
     // It can bypass the intents only once all are stalled, so their periods run at the same time.
     for (const pb::Intent* intent :
          context_.state.transactions.list_holding_intents(make_inode_key(request.get_attributes()))) {
-      if (!intent->step().has_hold_parent()) check_grace_period(intent->transaction());
+      if (!is_hold_step(intent->step())) check_grace_period(intent->transaction());
     }
   } else if (blocker.lock && blocker.lock->is_exclusive) {
     // So do those of the shared holders, of which one dead client can have many.

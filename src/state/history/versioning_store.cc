@@ -32,6 +32,23 @@ void VersioningStore::put(std::string_view key, std::string_view value) {
   store_.put(key, stamped_value);
 }
 
+void VersioningStore::set_access_time(pb::Inode& inode, std::int64_t access_time) {
+  google::protobuf::RepeatedPtrField<pb::FormerAccessTime> former_times;
+  former_times.Swap(inode.mutable_former_access_times());
+  pb::FormerAccessTime& last_time = *former_times.Add();
+  last_time.set_end_epoch(retentions_.get_change_epoch());
+  last_time.set_access_time(inode.attributes().access_time());
+  SnapshotEpoch begin_epoch = inode.snapshot_epoch();
+  for (const pb::FormerAccessTime& time : former_times) {
+    if (time.end_epoch() <= begin_epoch) continue;
+    if (retentions_.needs_version(get_record_project(inode), begin_epoch, time.end_epoch()))
+      *inode.add_former_access_times() = time;
+    begin_epoch = time.end_epoch();
+  }
+  inode.mutable_attributes()->set_access_time(access_time);
+  put_record(store_, make_inode_key(inode.attributes().inode_id()), inode);
+}
+
 // A write to a file does not wait for the intent of a link or an unlink, whose commit may precede it by
 // epochs.
 void VersioningStore::record_late_change(std::string_view key, const pb::Inode& next) {

@@ -20,6 +20,9 @@ class VersioningStore final : public ForwardingStore {
   // The removal of a blob takes effect with the next write of its chunk's record, or with finish_command.
   void remove(std::string_view key) override;
   void finish_command();
+  // Changes only the access time of `inode`, which is the stored record. It makes no version, so that a full
+  // set can admit it: the record keeps the former times that snapshots need.
+  void set_access_time(pb::Inode& inode, std::int64_t access_time);
 
  private:
   // Keeps what snapshots need of the present record with `key`. Returns the epoch of its next value.

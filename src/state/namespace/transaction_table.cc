@@ -28,8 +28,8 @@ InodeId get_step_inode_id(const pb::Step& step) {
 }  // namespace
 
 void append_step_locks(const pb::Step& step, LockList& locks) {
-  if (const pb::EntryName* name = find_entry_name(step)) {
-    locks.push_back({make_entry_key(*name), true});
+  if (const pb::EntryName* name = find_locked_name(step)) {
+    locks.push_back({make_entry_key(*name), !step.has_hold_entry()});
     if (!name->wide()) locks.push_back({make_inode_key(name->directory_id()), false});
     if (step.remove_entry().updates_change_time())
       locks.push_back({make_inode_key(step.remove_entry().removed_inode_id()), true});

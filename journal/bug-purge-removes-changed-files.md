@@ -1,0 +1,41 @@
+# `shoal find --delete` removed files that it promises to spare
+
+Found by models that tested the purge independently. The removal did not lock what its condition read.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `purge-removes-file-written-after-its-check` | A prepared `drop_link` blocked lookups, but no write, append, page lease or access time | With `locks_content` it blocks them, and shares its lock with no ordinary link step |
+| `purge-removes-file-during-append` | An append beyond the first MiB changes no version until it is published | `append_pending` counts as a write in progress |
+| `purge-removes-changed-hard-link` | Any version was accepted once the link count had fallen | Only the versions that the purge's own removals return are |
+| `purge-continues-in-renamed-directory` | `hold_parent` does not see a rename within one parent | The step `hold_entry` locks and verifies each ancestor's name |
+| `full-set-refuses-tree-removals` | `hold_parent` was admitted like a `chmod` | A hold step is never refused |
+| `purge-spares-mapping-of-dead-mount` | Only a conflicting use ends a silent page lease | The purge takes the first page, and then matches the file again |
+
+The purge also fetches a directory's permissions before its first page of matches, which can come long after it entered.
+
+## A failed attempt
+
+The first fix made every rename of a directory prepare a `SetParent` step, to conflict with `hold_parent`, and looked the names up while it held those locks.
+
+- A lookup is no transaction, so nothing detected its deadlock with the rename, which took 19 to 65 s (`purge-blocks-directory-rename`).
+- The step's lock blocked creates in the directory during an outage of the parent's set (`directory-rename-blocks-creates-during-outage`).
+- No directory was renamed in one commit, and the simulator no longer reached the rule `RecallRenamedDirectory`.
+
+`hold_entry` leaves renames as they were, and the usual priorities order the two transactions. Reads pass it. A widening waits for it, since that moves the entry to another lock.
+`shoal rm -r` keeps `hold_parent`: a directory that is renamed within its tree is to be removed anyway.
+
+## Still open: `purge-removes-mapped-file`
+
+FUSE does not report `mmap`, so a mapping in which no page has been touched is, for the mount, a file that is open for reading and writing. Opening sends no request to a set.
+These options were considered, and none was built:
+
+| Option | Obstacle |
+|---|---|
+| Poll the sessions, as `ClosedFileCollector` does | The leader's log of uses is incomplete after a failover, and an answer takes 2 s, for which the file would have to stay locked |
+| A writable page lease at each `open` with `O_RDWR` | Two commits for each such open, and no read leases on the file. Merely open files would be spared, unlike today |
+| Search `/proc/*/maps` on a request of the purge | Needs the poll too, and such inspections have deadlocked mounts |
+
+## Tests
+
+The scripts above, and the simulator's `purge-beside-changes`. It delays packets at random, while another client writes, appends, reads, links, changes modes, widens directories and renames one.
+No change may be acknowledged between a match and the request that commits its removal. It does not fill a set; two of the scripts do.
