@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <stop_token>
 #include <vector>
 
 #include "rpc/socket.h"
@@ -20,8 +21,11 @@ class HostResolver {
 
   explicit HostResolver(LookupFunction look_up = resolve_address) : look_up_(std::move(look_up)) {}
 
-  // Returns the last addresses if the lookup fails, and logs the first of consecutive failures. May block.
-  Result<SocketAddresses> resolve_host(const HostAndPort& address, spdlog::logger& logger);
+  // Returns the last addresses if the lookup fails, and logs the first of consecutive failures. Blocks
+  // until the lookup ends or `stop_token` is stopped. The lookup then continues with a copy of the
+  // LookupFunction.
+  Result<SocketAddresses> resolve_host(const HostAndPort& address, spdlog::logger& logger,
+                                       const std::stop_token& stop_token = {});
   // Empty if no lookup has succeeded.
   SocketAddresses get_last_addresses(const HostAndPort& address);
 

@@ -74,7 +74,7 @@ TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTrans
                                         std::bind_front(&TcpTransport::replace_credential, this));
 }
 
-TcpTransport::~TcpTransport() = default;
+TcpTransport::~TcpTransport() { state_->context.lookup_stop_source.request_stop(); }
 
 Result<Address> TcpTransport::listen(const Address& address) {
   SHOAL_CHECK(!state_->listener, "listen was called twice: address={}", address);
@@ -168,7 +168,8 @@ void TcpTransport::prepare_address(const Address& address) {
       [&context = state_->context, name = *name] {
         // A connection attempt repeats a failed lookup.
         if (context.resolver->get_last_addresses(name).empty())
-          static_cast<void>(context.resolver->resolve_host(name, context.loop.get_logger()));
+          static_cast<void>(context.resolver->resolve_host(name, context.loop.get_logger(),
+                                                           context.lookup_stop_source.get_token()));
       },
       nullptr);
 }

@@ -60,6 +60,8 @@ struct TransportContext {
   WorkerPool resolver_pool{loop, "resolver", 4, 1s};
   // Separate, so that no connection waits for the lookups of a whole layout.
   WorkerPool prefetch_pool{loop, "resolver", 2, 1s};
+  // The pools' destructors wait for their work, so the transport first abandons the lookups.
+  std::stop_source lookup_stop_source;
 };
 
 }  // namespace shoal

@@ -17,7 +17,11 @@ class HostResolverTest : public TcpTransportTest {
     client_ =
         std::make_unique<TcpTransport>(loop_, authority_.issue_context(Role::kClient), kOptions, resolver_);
   }
-  void TearDown() override { client_.reset(); }
+  void TearDown() override {
+    client_.reset();
+    // Each abandoned lookup has a copy, beside those of this fixture and its resolver.
+    EXPECT_TRUE(wait_until(loop_, [this] { return lookup_token_.use_count() == 2; }));
+  }
 
   Result<HostResolver::SocketAddresses> look_up_host() {
     const std::shared_lock lock(lookup_mutex_);
@@ -35,8 +39,9 @@ class HostResolverTest : public TcpTransportTest {
   std::atomic<std::uint16_t> port_ = parse_address(address_)->port;
   std::atomic<bool> is_failing_ = false;
   std::shared_mutex lookup_mutex_;  // Lookups block while a test holds it.
-  const std::shared_ptr<HostResolver> resolver_ =
-      std::make_shared<HostResolver>([this](const HostAndPort&) { return look_up_host(); });
+  const std::shared_ptr<bool> lookup_token_ = std::make_shared<bool>();
+  const std::shared_ptr<HostResolver> resolver_ = std::make_shared<HostResolver>(
+      [this, token = lookup_token_](const HostAndPort&) { return look_up_host(); });
 };
 
 TEST_F(HostResolverTest, EveryChannelUsesTheLastAddressWhileLookupsFail) {
@@ -51,6 +56,14 @@ TEST_F(HostResolverTest, BlockedLookupDoesNotBlockCalls) {
   const std::unique_lock lock(lookup_mutex_);
   EXPECT_THAT(call_by_name(Channel::kBulk), IsOk());
   EXPECT_THAT(call_by_name(Channel::kStream), IsOk());
+}
+
+TEST_F(HostResolverTest, BlockedLookupDoesNotBlockTheDestructor) {
+  const std::unique_lock lock(lookup_mutex_);
+  client_->prepare_address(format_address(name_));
+  client_->prepare_connection(format_address(name_), Channel::kDefault);
+  ASSERT_TRUE(wait_until(loop_, [this] { return lookup_token_.use_count() >= 4; }));
+  client_.reset();
 }
 
 TEST_F(HostResolverTest, PreparedAddressIsFirstUsedDuringAnOutage) {
