@@ -168,8 +168,8 @@ A proxy renews at each owner 3 s before the term ends, also while the volume is 
 | An owner's leader fails, or its slot moves | No wait for a term: the successor recalls from every set | Clients read these records again from their proxies |
 | A whole set is down, or cut off from an owner | Those that it holds wait up to 1.2 proxy terms after its last renewal: 4.8 s with 32 sets, and 13.2 s with 256. After a change of leader or an acquisition of slots, that time counts from then. A change that was waiting waits only for the rest, and up to 0.25 s more | As for a failed leader |
 
-If a proxy answers probes but has not answered a read after 0.25 s, the client pings the owner, with one ping in flight for all such reads.
-It reads at the owner only two round trips after the answer, or after 10 s, so a slow owner does not get every client's reads.
+If a proxy has not answered a read after 0.25 s, the client pings the owner, with one ping in flight for all such reads.
+It reads at the owner two round trips after a quick answer, and [later after a slow one](architecture.md#overload), so a slow owner does not get every client's reads.
 
 A client also holds the records that its proxy sent ahead, below a directory that it looked up.
 
@@ -179,7 +179,7 @@ An unlinked file that was shared is freed only after its whole [grace period](sp
 
 A mount with open files on several sets renews all their [watches](page-cache.md#watches) and handles with one *heartbeat* a second to its proxy.
 The proxy combines its mounts' heartbeats into one request a second for each set. If a set is silent for 0.1 s, the mounts repeat that renewal through the proxy.
-A mount renews directly if it has no answer after 0.5 s, its proxy is silent for 0.3 s or finds the set unreachable, or the set refuses the relayed renewal.
+A mount renews directly if it has no answer after 0.5 s (2 s from a set that was slow lately), its proxy is silent for 0.3 s or finds the set unreachable, or the set refuses the relayed renewal.
 Locks, page leases and read leases have their own renewals.
 
 ### Limits of proxies

@@ -62,7 +62,7 @@ At each heartbeat the leader compares the voters, itself included. A fault that 
 |---|---|
 | `disk` | The member's longest wait for a sync exceeds 3 times that of the median member, plus 10 ms. Or one disk read of the leader has run for 2 s |
 | `network` | The longest round trip on each of its links exceeds 3 times that between the other members, plus 10 ms. The delay of its own event loop is allowed for |
-| `unreachable` | The clients that ask a follower for the leader outnumber the leader's own clients by 2 or more, over 750 ms. A client is a connection |
+| `unreachable` | The clients that ask a follower for the leader outnumber the leader's own clients by 2 or more, over 750 ms, and its requests are not [queued](architecture.md#overload). A client is a connection |
 
 A member is *slow* after about 8 such samples, until 20 s after the last. A slow leader hands over to a voter that is not slow, and gets no handover for load or balance for 15 minutes.
 A slow follower gets no handover, and small entries go to the other follower first.

@@ -166,7 +166,8 @@ void SlowMemberDetector::compare_links(const std::vector<Voter>& voters) {
 }
 
 // A searching client probes every member. So the leader's count includes a follower's, unless those clients
-// cannot reach the leader, or it is too busy to read their requests.
+// cannot reach the leader, or it is too busy to read their requests. A handover would move a queue of
+// requests to the successor, and have all of them sent again.
 void SlowMemberDetector::compare_client_counts(const ClientTraffic& traffic) {
   std::uint32_t searching_count = 0;
   for (const auto& [id, member] : quorum_.get_members()) {
@@ -175,6 +176,7 @@ void SlowMemberDetector::compare_client_counts(const ClientTraffic& traffic) {
   }
   add_sample(node_.get_id(), pb::SLOW_CAUSE_UNREACHABLE,
              get_sample_score(searching_count >= traffic.connection_count + kClientCountMargin &&
+                              !traffic.has_queue &&
                               !is_saturated(node_.load_meter.get_reported_load().value_or(wire::Load()))));
 }
 

@@ -35,6 +35,16 @@ class LeaderClocks {
     result.set_time_ns((sample.leader_time + min_elapsed).count());
   }
 
+  // Sets `result` to the latest time on the leader's clock at which a request that is sent at `time` arrives,
+  // if neither it nor the last reply is delayed. Only a hint depends on it, so it allows for a clock rate
+  // error of 1%.
+  void estimate_arrival_time(SetId set_id, MonotonicTime time, pb::LeaderTime& result) {
+    const Sample& sample = samples_[set_id];
+    const Duration max_elapsed = (time - sample.received_at) / 100 * 101;
+    result.set_leader_id(sample.leader_id);
+    result.set_time_ns((sample.leader_time + max_elapsed).count());
+  }
+
  private:
   struct Sample {
     std::uint64_t leader_id = 0;

@@ -4,6 +4,9 @@
 // A leader that answers probes but keeps attempts waiting is not probed again, unless a caller polls it for a
 // stalled log. Its followers are asked instead to answer when they replace it.
 //
+// An overloaded leader is silent too, so the load of a search must fall as it waits. A late answer counts, an
+// attempt is not repeated while it may be queued, and a probe that stays unanswered slows the search down.
+//
 // A server whose search outlasts a failover also searches through other servers. It uses the first relay that
 // reaches the leader, until a leader answers directly.
 #pragma once
@@ -38,7 +41,7 @@ class LeaderLocator {
 
   // Sends `request` at most once and merges the reply's layout. Fails with kTimeout if the leader did not
   // answer, and with kNotLeader, after a delay where one is due, if the next attempt may follow at once.
-  // `timeout` excludes the time in the leader's admission queue, and `max_duration` includes it.
+  // `timeout` excludes the time in the leader's queues, and `max_duration` includes it.
   // Sets `may_have_run` unless it is certain that no server has run this attempt.
   Task<Status> call_leader(SetId set_id, Channel channel, Message request, Duration timeout,
                            Duration max_duration, pb::SetResponse& response, std::vector<Bytes>& payloads,
@@ -77,6 +80,13 @@ class LeaderLocator {
     Promise<Result<Message>> reply;
     Route route;
     MonotonicTime deadline;
+    MonotonicTime overdue_time;  // The leader is probed again then. The maximum afterwards.
+  };
+
+  // The unanswered probes on one route.
+  struct PendingProbes {
+    MonotonicTime first_send_time;
+    MonotonicTime repetition_time;
   };
 
   struct SetState {
@@ -102,8 +112,8 @@ class LeaderLocator {
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
-    std::set<std::pair<Address, Address>>
-        probed_routes;  // The destination and relay of each probe in flight.
+    std::map<std::pair<Address, Address>, PendingProbes> probed_routes;  // By destination and relay.
+    MonotonicTime next_round_time;                                       // Applies while a probe is overdue.
     std::string last_failure;
     std::map<Address, Error> refusals;  // Of the servers whose last call failed with kAccessDenied.
     Notifier leader_found;
@@ -117,7 +127,12 @@ class LeaderLocator {
   Task<> wait_for_leader(SetId set_id, SetState& state);
   void start_search(SetId set_id, SetState& state);
   Task<> search_for_leader(SetId set_id, SetState& state);
-  void probe_members(SetId set_id, SetState& state);
+  // Returns false if it has skipped this round of probes.
+  bool probe_members(SetId set_id, SetState& state);
+  // Returns the time for which the oldest probe has been unanswered.
+  [[nodiscard]] Duration get_max_probe_age(const SetState& state) const;
+  // Returns the time of the next repetition, after a wait of `age` so far.
+  MonotonicTime choose_repetition_time(Duration age);
   // Probes every member, directly if `relay` is empty.
   void probe_through_relay(SetId set_id, SetState& state, const Address& relay);
   static MonotonicTime get_silence_deadline(const SetState& state);

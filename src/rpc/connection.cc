@@ -30,19 +30,19 @@ struct Connection::HandshakeStep {
   Result<bool> is_complete = false;
 };
 
-void Connection::connect(const SocketAddress& address) {
+void Connection::connect(const SocketAddress& address, Duration silence_timeout) {
   Result<FileDescriptor> socket = start_connect(address);
   if (!socket) return fail(socket.error());
   stream_.socket = *std::move(socket);
   watch_socket();
   watch_->set_read_enabled(false);
-  watch_->wait_writable([this] { shared_from_this()->finish_connect(); });
+  watch_->wait_writable([this, silence_timeout] { shared_from_this()->finish_connect(silence_timeout); });
   start_setup_timer(context_.options.connect_timeout, "connect");
 }
 
 void Connection::accept(FileDescriptor socket) {
   stream_.socket = std::move(socket);
-  wait_for_handshake();
+  wait_for_handshake(context_.options.silence_timeout);
 }
 
 void Connection::admit_handshake() {
@@ -111,19 +111,19 @@ void Connection::start_setup_timer(Duration timeout, std::string_view operation)
   });
 }
 
-void Connection::finish_connect() {
+void Connection::finish_connect(Duration silence_timeout) {
   if (const Status status = get_connect_status(stream_.socket); !status) return fail(status.error());
-  wait_for_handshake();
+  wait_for_handshake(silence_timeout);
   stream_.session = std::make_shared<TlsSession>(context_.tls_context, TlsSide::kConnecting);
   is_list_pending_ = context_.receives_revocations();
   if (context_.session_ticket) stream_.session->offer_ticket(*context_.session_ticket);
   start_handshake_step({});
 }
 
-void Connection::wait_for_handshake() {
+void Connection::wait_for_handshake(Duration silence_timeout) {
   state_ = State::kHandshaking;
   // Keepalive frames cannot be sent yet, so the kernel's probes stand in for them.
-  set_silence_timeout(stream_.socket, context_.options.silence_timeout);
+  set_silence_timeout(stream_.socket, silence_timeout);
   // A new watch, because one that has waited for writability keeps waking the loop for it.
   watch_socket();
   start_setup_timer(context_.options.handshake_timeout, "TLS handshake");

@@ -37,8 +37,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
   Connection(TransportContext& context, ConnectionObserver& observer)
       : context_(context), observer_(&observer), setup_timer_(context.loop) {}
 
-  // Call one of these two, once.
-  void connect(const SocketAddress& address);
+  // Call one of these two, once. The handshake fails if the peer's host is silent for `silence_timeout`.
+  void connect(const SocketAddress& address, Duration silence_timeout);
   void accept(FileDescriptor socket);
   // Answers ConnectionObserver::handle_handshake_request.
   void admit_handshake();
@@ -86,6 +86,10 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
   [[nodiscard]] bool is_transferring() const {
     return is_receiving_message() || get_unacknowledged_size(stream_.socket) > kMaxTlsRecordSize;
   }
+  // True if the peer's host has acknowledged all that was sent, whether or not its process has read it.
+  [[nodiscard]] bool is_acknowledged() const {
+    return get_unsent_size() == 0 && get_unacknowledged_size(stream_.socket) == 0;
+  }
 
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };
@@ -102,8 +106,8 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
 
   void watch_socket();
   void start_setup_timer(Duration timeout, std::string_view operation);
-  void finish_connect();
-  void wait_for_handshake();
+  void finish_connect(Duration silence_timeout);
+  void wait_for_handshake(Duration silence_timeout);
   void start_handshake_step(std::string_view input);
   void finish_handshake_step(HandshakeStep& step);
   // Also schedules the next check of a credential that expires.

@@ -1,6 +1,7 @@
 #include "rpc/outbound_link.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "proto/credentials.pb.h"
 #include "rpc/message_codec.h"
@@ -21,6 +22,12 @@ constexpr Duration kIdlePollInterval = 20ms;
 // Exceeds Raft's heartbeat intervals. Two followers that lose their leader's connection together elect
 // another.
 constexpr Duration kHeartbeatReconnectInterval = 500ms;
+// The silence timeout of calls that accept a late reply, as a multiple of a measured delay.
+constexpr int kSilenceTimeoutInDelays = 4;
+// As multiples of TcpTransportOptions::silence_timeout: its limit, and its minimum while the peer's host
+// acknowledges. The path then works, and a new connection would reach the same slow process.
+constexpr int kMaxSilenceTimeoutFactor = 16;
+constexpr int kAcknowledgedSilenceTimeoutFactor = 8;
 
 }  // namespace
 
@@ -31,6 +38,7 @@ OutboundLink::OutboundLink(TransportContext& context, Address address, Channel c
       admission_(context.loop, *this),
       calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.cancel_call(call_id); }),
       connect_timer_(context.loop),
+      late_reply_silence_timeout_(context.options.silence_timeout),
       reconnect_timer_(context.loop),
       liveness_timer_(context.loop) {}
 
@@ -44,7 +52,7 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
   if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
   if (const Status status = admission_.check_can_call(); !status) return reply.set_value(status.error());
   is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
-  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply));
+  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply), request.accepts_late_reply);
   if (request.is_probe) last_probe_call_id_ = call_id;
   // Raft reacts to a closed connection.
   if (channel_ == Channel::kBulk && service == Service::kSet &&
@@ -61,7 +69,10 @@ void OutboundLink::send_signal(const AdmissionSignal& signal) { send_frame(make_
 
 void OutboundLink::complete_call(std::uint64_t call_id, Result<Message> result) {
   admission_.finish_call(call_id);
-  calls_.complete_call(call_id, std::move(result));
+  const Duration duration = calls_.complete_call(call_id, std::move(result));
+  if (duration < late_reply_silence_timeout_ / kSilenceTimeoutInDelays)
+    late_reply_silence_timeout_ =
+        std::max(context_.options.silence_timeout, kSilenceTimeoutInDelays * duration);
 }
 
 void OutboundLink::handle_signal(const Frame& frame) {
@@ -149,8 +160,7 @@ void OutboundLink::resolve_and_connect() {
   if (context_.loop.now() < refusal_.retry_time) return connection->fail(refusal_.error);
   const Result<HostAndPort> address = parse_address(address_);
   if (!address) return connection->fail(address.error());
-  if (const auto numeric_address = parse_numeric_address(*address))
-    return connection->connect(*numeric_address);
+  if (const auto numeric_address = parse_numeric_address(*address)) return start_connect(*numeric_address);
   is_waiting_for_address_ = true;
   if (auto last_addresses = context_.resolver->get_last_addresses(*address); !last_addresses.empty()) {
     connect_timer_.start(is_resolving_ ? 0s : context_.options.resolve_timeout,
@@ -160,7 +170,8 @@ void OutboundLink::resolve_and_connect() {
   auto result = std::make_shared<Result<HostResolver::SocketAddresses>>(ErrorCode::kUnavailable);
   context_.resolver_pool.submit(
       [result, &context = context_, name = *address] {
-        *result = context.resolver->resolve_host(name, context.loop.get_logger());
+        *result = context.resolver->resolve_host(name, context.loop.get_logger(),
+                                                 context.lookup_stop_source.get_token());
       },
       [this, result, lifetime = std::weak_ptr(lifetime_)] {
         if (lifetime.expired()) return;
@@ -171,12 +182,44 @@ void OutboundLink::resolve_and_connect() {
 
 void OutboundLink::connect_to_host(const Result<HostResolver::SocketAddresses>& addresses) {
   if (!std::exchange(is_waiting_for_address_, false)) return;
-  const std::shared_ptr<Connection> connection = connection_;
-  if (!addresses) return connection->fail(addresses.error());
-  connection->connect((*addresses)[failed_connect_count_ % addresses->size()]);
+  if (!addresses) return connection_->shared_from_this()->fail(addresses.error());
+  start_connect((*addresses)[failed_connect_count_ % addresses->size()]);
 }
 
-void OutboundLink::handle_established(Role peer_role) { peer_ = {++context_.last_connection_id, peer_role}; }
+void OutboundLink::start_connect(const SocketAddress& address) {
+  connect_start_time_ = context_.loop.now();
+  connection_->shared_from_this()->connect(address, get_silence_timeout());
+}
+
+Duration OutboundLink::get_silence_timeout() const {
+  return calls_.accepts_late_replies() ? late_reply_silence_timeout_ : context_.options.silence_timeout;
+}
+
+void OutboundLink::raise_silence_timeout(Duration delay) {
+  late_reply_silence_timeout_ = std::clamp(kSilenceTimeoutInDelays * delay, late_reply_silence_timeout_,
+                                           kMaxSilenceTimeoutFactor * context_.options.silence_timeout);
+}
+
+// The first replacement is not delayed.
+void OutboundLink::back_off_after_silence() {
+  const Duration timeout = get_silence_timeout();
+  const Duration max_delay = (timeout - context_.options.silence_timeout) / kMaxSilenceTimeoutFactor;
+  next_connect_time_ =
+      std::max(next_connect_time_, context_.loop.now() + generate_jitter(context_.loop, max_delay));
+  raise_silence_timeout(timeout);
+}
+
+bool OutboundLink::has_silence_expired(Duration silence) const {
+  const Duration min_timeout = context_.options.silence_timeout;
+  if (silence < min_timeout || silence < get_silence_timeout()) return false;
+  return silence >= kAcknowledgedSilenceTimeoutFactor * min_timeout || !calls_.accepts_late_replies() ||
+         !connection_->is_acknowledged();
+}
+
+void OutboundLink::handle_established(Role peer_role) {
+  peer_ = {++context_.last_connection_id, peer_role};
+  connect_start_time_.reset();
+}
 
 void OutboundLink::handle_frame(Frame frame) {
   switch (frame.kind) {
@@ -202,7 +245,8 @@ void OutboundLink::handle_frame(Frame frame) {
 
 void OutboundLink::handle_bytes_received() {
   if (is_bulk_ && !calls_.empty() && connection_->is_transferring()) calls_.record_progress();
-  liveness_.has_received = true;
+  if (!std::exchange(liveness_.has_received, true))
+    raise_silence_timeout(liveness_.silent_check_count * context_.options.keepalive_interval);
   liveness_.is_answer_owed = false;
 }
 
@@ -219,6 +263,9 @@ void OutboundLink::handle_failure(const Error& error) {
     next_connect_time_ = std::max(next_connect_time_, context_.loop.now() + context_.options.reconnect_delay);
     ++failed_connect_count_;
   }
+  if (const auto start_time = std::exchange(connect_start_time_, std::nullopt);
+      start_time && context_.loop.now() - *start_time >= context_.options.silence_timeout)
+    back_off_after_silence();
   if (error.code != ErrorCode::kAccessDenied) {
     refusal_ = {};
   } else if (const MonotonicTime now = context_.loop.now(); now >= refusal_.retry_time) {
@@ -255,7 +302,7 @@ void OutboundLink::schedule_liveness_check() {
                         [this] { check_liveness(); });
 }
 
-// Silence is counted in probes, not in elapsed time, so that a pause of this process closes nothing.
+// Silence is counted in checks, not in elapsed time, so that a pause of this process closes nothing.
 void OutboundLink::check_liveness() {
   const TcpTransportOptions& options = context_.options;
   calls_.remove_expired_calls();
@@ -264,19 +311,26 @@ void OutboundLink::check_liveness() {
     return;
   }
   ++liveness_.check_count;
+  const Duration silence = liveness_.silent_check_count * options.keepalive_interval;
   if (std::exchange(liveness_.has_received, false)) {
-    liveness_.unanswered_probe_count = 0;
+    liveness_.silent_check_count = 0;
     liveness_.next_probe_check_count =
         liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
     // Shows the server that a slow reply, which holds its budget, is still being read.
     if (connection_->is_receiving_message()) send_frame({.kind = FrameKind::kKeepalive});
   } else if (!liveness_.is_answer_owed && liveness_.check_count < liveness_.next_probe_check_count) {
     // The peer has answered since the last send, and the next probe is not due.
-  } else if (liveness_.unanswered_probe_count++ < options.silence_timeout / options.keepalive_interval) {
-    connection_->send_frame({.kind = FrameKind::kKeepalive});
+  } else if (!has_silence_expired(silence)) {
+    // One probe gets an answer. Those after 1, 2, 4... silence timeouts only show a host that has vanished.
+    const auto timeout_count = static_cast<std::uint64_t>(silence / options.silence_timeout);
+    if (silence == 0s || (silence % options.silence_timeout < options.keepalive_interval &&
+                          std::has_single_bit(timeout_count)))
+      connection_->send_frame({.kind = FrameKind::kKeepalive});
+    ++liveness_.silent_check_count;
   } else {
-    return connection_->fail(make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms",
-                                        options.silence_timeout / 1ms));
+    back_off_after_silence();
+    return connection_->fail(
+        make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms", silence / 1ms));
   }
   liveness_.is_check_scheduled = false;
   schedule_liveness_check();

@@ -1,6 +1,9 @@
 // The calling side of one (address, channel). It connects when it has something to send, and replaces a
 // connection that has failed or become silent. An idle bulk link to a replica set closes its connection, and
 // any other idle link runs no timer.
+//
+// A queue looks like silence, and a replacement discards its replies and adds a handshake to it. So while a
+// call accepts a late reply, the silence timeout follows the measured delays and grows with each closure.
 #pragma once
 
 #include <memory>
@@ -53,6 +56,12 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   void send_frame(const Frame& frame);
   void resolve_and_connect();
   void connect_to_host(const Result<HostResolver::SocketAddresses>& addresses);
+  void start_connect(const SocketAddress& address);
+  [[nodiscard]] Duration get_silence_timeout() const;
+  // Keeps the result of get_silence_timeout well above `delay`.
+  void raise_silence_timeout(Duration delay);
+  void back_off_after_silence();
+  [[nodiscard]] bool has_silence_expired(Duration silence) const;
   void schedule_liveness_check();
   void check_liveness();
   void schedule_idle_check();
@@ -69,6 +78,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
 
   Timer connect_timer_;
   MonotonicTime next_connect_time_;
+  std::optional<MonotonicTime> connect_start_time_;  // Present until the connection is established.
+  Duration late_reply_silence_timeout_;
   std::size_t failed_connect_count_ = 0;  // Selects among the addresses of a host name.
   bool is_resolving_ = false;             // A lookup may outlast several connection attempts.
   bool is_waiting_for_address_ = false;
@@ -87,7 +98,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     bool is_check_scheduled = false;
     bool has_received = false;    // Since the last check.
     bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
-    int unanswered_probe_count = 0;
+    int silent_check_count = 0;
     int check_count = 0;
     int next_probe_check_count = 0;  // Applies unless an answer is owed.
   } liveness_;

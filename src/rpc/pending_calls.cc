@@ -8,22 +8,28 @@ namespace {
 
 // A scan visits every call, so it runs this long after the earliest deadline and expires calls in batches.
 constexpr Duration kTimeoutSlack = 20ms;
-constexpr Duration kMaxTimeoutExtension = 1min;
 
 }  // namespace
 
-std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> reply) {
+std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> reply,
+                                     bool accepts_late_reply) {
   const MonotonicTime current_time = loop_.now();
-  calls_.emplace(++last_call_id_, Call{current_time, timeout, std::move(reply)});
+  calls_.emplace(++last_call_id_, Call{current_time, timeout, std::move(reply), accepts_late_reply});
   schedule_scan(compute_deadline(current_time, timeout), current_time);
   return last_call_id_;
 }
 
-void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
+Duration PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
   const auto call = calls_.extract(call_id);
-  if (!call) return;
-  answered_start_time_ = std::max(answered_start_time_, call.mapped().start_time);
+  if (!call) return Duration::max();
+  const MonotonicTime current_time = loop_.now();
+  queue_delay_.record_reply(call.mapped().start_time, current_time);
   call.mapped().reply.set_value(std::move(result));
+  return current_time - call.mapped().start_time;
+}
+
+bool PendingCalls::accepts_late_replies() const {
+  return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.accepts_late_reply; });
 }
 
 bool PendingCalls::suspend_timeout(std::uint64_t call_id) {
@@ -44,11 +50,13 @@ bool PendingCalls::restart_timeout(std::uint64_t call_id) {
   return true;
 }
 
-MonotonicTime PendingCalls::get_deadline(const Call& call) const {
+MonotonicTime PendingCalls::get_deadline(const Call& call, MonotonicTime current_time) const {
   if (call.is_timeout_suspended) return MonotonicTime::max();
   const MonotonicTime deadline = compute_deadline(call.start_time, call.timeout);
+  if (call.accepts_late_reply && current_time >= deadline)
+    return queue_delay_.extend_deadline(call.start_time, deadline);
   // A timely reply would have preceded that of a call which started after the deadline.
-  if (progress_time_ <= call.start_time || answered_start_time_ > deadline) return deadline;
+  if (progress_time_ <= call.start_time || queue_delay_.get_answered_start_time() > deadline) return deadline;
   return compute_deadline(std::min(progress_time_, call.start_time + kMaxTimeoutExtension), call.timeout);
 }
 
@@ -68,7 +76,7 @@ void PendingCalls::remove_expired_calls() {
   MonotonicTime earliest_deadline = MonotonicTime::max();
   absl::erase_if(calls_, [&](const auto& entry) {
     const Call& call = entry.second;
-    const MonotonicTime deadline = get_deadline(call);
+    const MonotonicTime deadline = get_deadline(call, current_time);
     if (deadline <= current_time) {
       call.reply.set_value(make_error(ErrorCode::kTimeout, "{}: call timed out", address_));
     }

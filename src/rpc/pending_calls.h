@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "rpc/queue_delay.h"
 #include "rpc/transport.h"
 
 namespace shoal {
@@ -17,9 +18,9 @@ class PendingCalls {
       : loop_(loop), address_(address), on_expiry_(std::move(on_expiry)), timer_(loop) {}
 
   // Returns the call id, which is never reused.
-  std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply);
-  // Has no effect if the call has timed out.
-  void complete_call(std::uint64_t call_id, Result<Message> result);
+  std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply, bool accepts_late_reply = false);
+  // Returns the duration of the call. Has no effect, and returns the maximum, if the call has timed out.
+  Duration complete_call(std::uint64_t call_id, Result<Message> result);
   void fail_all_calls(const Error& error);
   void fail_calls_through(std::uint64_t max_call_id, const Error& error);
   // Restarts the timeouts of the calls that may be waiting behind other messages.
@@ -34,16 +35,19 @@ class PendingCalls {
   [[nodiscard]] bool has_calls_other_than(std::uint64_t call_id) const {
     return calls_.size() > calls_.count(call_id);
   }
+  // True if any call has Message::accepts_late_reply.
+  [[nodiscard]] bool accepts_late_replies() const;
 
  private:
   struct Call {
     MonotonicTime start_time;
     Duration timeout;
     Promise<Result<Message>> reply;
+    bool accepts_late_reply = false;
     bool is_timeout_suspended = false;
   };
 
-  [[nodiscard]] MonotonicTime get_deadline(const Call& call) const;
+  [[nodiscard]] MonotonicTime get_deadline(const Call& call, MonotonicTime current_time) const;
   void schedule_scan(MonotonicTime deadline, MonotonicTime current_time);
 
   EventLoop& loop_;
@@ -52,7 +56,7 @@ class PendingCalls {
   absl::flat_hash_map<std::uint64_t, Call> calls_;
   std::uint64_t last_call_id_ = 0;
   MonotonicTime progress_time_;
-  MonotonicTime answered_start_time_;  // The latest start of a call that has been answered.
+  QueueDelay queue_delay_;
   Timer timer_;
   MonotonicTime scan_deadline_ = MonotonicTime::max();  // No call has an earlier deadline.
 };

@@ -74,6 +74,8 @@ struct Message {
   bool is_independent = false;
   // Of a request that only checks on the server while other calls wait. Its connection still counts as idle.
   bool is_probe = false;
+  // Of a request whose caller probes a silent server on the same channel. See QueueDelay.
+  bool accepts_late_reply = false;
 };
 
 // Sends the reply. Call it at most once; it is safe to call after the connection has closed. Destroying

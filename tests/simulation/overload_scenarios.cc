@@ -74,15 +74,17 @@ struct PhaseResult {
   std::map<std::string, double> counts_per_client;
   int expiry_count = 0;
   Duration max_read_latency{};
+  Duration last_queue_delay{};
 };
 
 // Each client watches one private file on each set. In an open loop, it reads shared directories through its
 // proxy, and then one of its files at the owner.
 class OverloadTestBed : public TestBed {
  public:
-  explicit OverloadTestBed(Simulation& simulation)
+  explicit OverloadTestBed(Simulation& simulation, int default_client_count = 16)
       : TestBed(simulation, generate_cluster_options(simulation, kSetCount, kNeverWideningThreshold),
-                kNoWorkers) {
+                kNoWorkers),
+        client_count_(read_parameter("SHOAL_OVERLOAD_CLIENTS", default_client_count)) {
     std::vector<InodeId> parent_ids;
     for (SetId set_id = 1; set_id <= kSetCount; ++set_id) {
       parent_ids.push_back(create_owned_directory(set_id));
@@ -131,7 +133,9 @@ class OverloadTestBed : public TestBed {
         fmt::format("{} packets={:.2f} expiries={:.2f} max_latency_ms={} max_queue_ms={} last_queue_ms={}",
                     name, 1.0 * packet_count_ / client_count_, 1.0 * expiry_count / client_count_,
                     max_latency_ / 1ms, max_queue_delay_ / 1ms, last_queue_delay / 1ms);
-    PhaseResult result{.expiry_count = expiry_count, .max_read_latency = max_read_latency_};
+    PhaseResult result{.expiry_count = expiry_count,
+                       .max_read_latency = max_read_latency_,
+                       .last_queue_delay = last_queue_delay};
     for (const auto& [kind, count] : request_counts_)
       line += fmt::format(" {}={:.2f}", kind, result.counts_per_client[kind] = 1.0 * count / client_count_);
     fmt::print("{}\n", line);
@@ -231,7 +235,7 @@ class OverloadTestBed : public TestBed {
     max_latency_ = std::max(max_latency_, loop.now() - start_time);
   }
 
-  const int client_count_ = read_parameter("SHOAL_OVERLOAD_CLIENTS", 16);
+  const int client_count_;
   std::vector<InodeId> shared_ids_;
   std::vector<std::shared_ptr<WatchedFile>> files_;
   std::map<std::string, int> request_counts_;
@@ -310,19 +314,23 @@ void run_reactions_to_new_leader(Simulation& simulation) {
 }
 
 // For 2 s, each member of one set handles half of the leader's steady packet rate, and then
-// SHOAL_OVERLOAD_CAPACITY times that rate.
+// SHOAL_OVERLOAD_CAPACITY times that rate. That suffices for the steady load, which must be served again.
 void run_reactions_to_capped_set(Simulation& simulation) {
-  OverloadTestBed test_bed(simulation);
+  OverloadTestBed test_bed(simulation, /*default_client_count=*/160);
   test_bed.packet_service_time = 2 * test_bed.steady_packet_period;
   simulation.run_for(2s);
-  test_bed.packet_service_time =
-      test_bed.steady_packet_period / read_parameter("SHOAL_OVERLOAD_CAPACITY", 100);
+  test_bed.packet_service_time = test_bed.steady_packet_period / read_parameter("SHOAL_OVERLOAD_CAPACITY", 2);
   simulation.run_for(kPhaseDuration - 2s);
   test_bed.finish_phase("capped");
   simulation.run_for(2 * kPhaseDuration);
   test_bed.finish_phase("capped_middle");
   simulation.run_for(kPhaseDuration);
-  test_bed.finish_phase("capped_later");
+  const PhaseResult result = test_bed.finish_phase("capped_later");
+  expect_true(result.last_queue_delay < 1s, "a queue still holds {} ms", result.last_queue_delay / 1ms);
+  // An expiry is counted when its watch returns, after a backoff of up to 24 s.
+  simulation.run_for(3 * kPhaseDuration);
+  test_bed.finish_phase("end_of_backoff");
+  test_bed.run_phase("recovered").expect_no_stall();
 }
 
 const DirectedScenarios kScenarios{{"renewals-at-slow-leader", run_renewals_at_slow_leader},

@@ -5,6 +5,8 @@
 namespace shoal::simulator {
 namespace {
 
+constexpr Duration kOverdueCallCheckPeriod = 500ms;  // As in OutboundLink.
+
 void check_size(const Message& message) {
   const std::size_t size = get_message_size(message);
   SHOAL_CHECK(size <= kMaxMessageSize && message.payloads.size() <= kMaxPayloadCount,
@@ -48,15 +50,28 @@ void SimulatedTransport::start_call(const Address& address, Channel channel, Ser
   if (loop_.is_stopped()) return;
   const std::uint64_t call_id = ++last_call_id_;
   const std::shared_ptr<Connection> connection = get_connection(address, channel);
-  calls_.emplace(call_id,
-                 PendingCall{connection->id, start_call_timer(call_id, timeout), std::move(reply), timeout});
+  calls_.emplace(call_id, PendingCall{connection->id, start_call_timer(call_id, timeout), std::move(reply),
+                                      timeout, loop_.now(), request.accepts_late_reply});
   Caller& caller = callers_.try_emplace(connection->id, *this, connection).first->second;
   caller.get_admission().start_call(call_id, service, std::move(request));
 }
 
 TimerId SimulatedTransport::start_call_timer(std::uint64_t call_id, Duration timeout) {
-  return loop_.start_timer(
-      timeout, [this, call_id] { finish_call(call_id, make_error(ErrorCode::kTimeout, "call timed out")); });
+  return loop_.start_timer(timeout, [this, call_id] { check_call_timeout(call_id); });
+}
+
+void SimulatedTransport::check_call_timeout(std::uint64_t call_id) {
+  PendingCall& call = calls_.at(call_id);
+  if (call.accepts_late_reply && !call.reply.has_value()) {
+    const QueueDelay& delay = callers_.at(call.connection_id).get_queue_delay();
+    const Duration extension =
+        delay.extend_deadline(call.start_time, call.start_time + call.timeout) - loop_.now();
+    if (extension > 0s) {
+      call.timer_id = start_call_timer(call_id, std::min(extension, kOverdueCallCheckPeriod));
+      return;
+    }
+  }
+  finish_call(call_id, make_error(ErrorCode::kTimeout, "call timed out"));
 }
 
 void SimulatedTransport::Caller::send_signal(const AdmissionSignal& signal) {
@@ -227,6 +242,7 @@ void SimulatedTransport::finish_call(std::uint64_t call_id, Result<Message> resu
       admission.cancel_call(call_id);
     } else {
       admission.finish_call(call_id);
+      found->second.get_queue_delay().record_reply(node.mapped().start_time, loop_.now());
     }
   }
   node.mapped().reply.set_value(std::move(result));

@@ -5,6 +5,7 @@
 
 #include "rpc/admission_client.h"
 #include "rpc/admission_controller.h"
+#include "rpc/queue_delay.h"
 #include "simulator/network.h"
 #include "simulator/simulated_event_loop.h"
 
@@ -42,6 +43,8 @@ class SimulatedTransport final : public Transport, private AdmissionControllerOw
     TimerId timer_id;
     Promise<Result<Message>> reply;
     Duration timeout;
+    MonotonicTime start_time;
+    bool accepts_late_reply;
   };
 
   // The calling side of one connection.
@@ -51,6 +54,7 @@ class SimulatedTransport final : public Transport, private AdmissionControllerOw
         : transport_(transport), connection_(std::move(connection)), admission_(transport.loop_, *this) {}
 
     AdmissionClient& get_admission() { return admission_; }
+    QueueDelay& get_queue_delay() { return queue_delay_; }
 
    private:
     void send_signal(const AdmissionSignal& signal) override;
@@ -61,12 +65,14 @@ class SimulatedTransport final : public Transport, private AdmissionControllerOw
     SimulatedTransport& transport_;
     std::shared_ptr<Connection> connection_;
     AdmissionClient admission_;
+    QueueDelay queue_delay_;
   };
 
   void send_signal(ConnectionId connection_id, const AdmissionSignal& signal) override;
   void close_stalled_connection(ConnectionId connection_id) override;
   void handle_signal(const Packet& packet);
   TimerId start_call_timer(std::uint64_t call_id, Duration timeout);
+  void check_call_timeout(std::uint64_t call_id);
 
   std::shared_ptr<Connection> get_connection(const Address& address, Channel channel);
   void send_packet(Packet packet);

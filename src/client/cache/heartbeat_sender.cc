@@ -12,6 +12,11 @@ constexpr Duration kProxyTimeout = kMaxRelayDelay + kRelayTimeout + 100ms;
 // have failed, or be cut off from the grantor. Its watches are then valid for at least 0.4 s.
 constexpr Duration kRepetitionTimeout = 500ms;
 static_assert(kLeaseRenewalPeriod + kRepetitionTimeout + 450ms <= kLongWatchTerm - kSizeGracePeriod);
+// A set that answers a direct renewal this slowly would delay the next one as it delays the proxy's.
+constexpr Duration kSlowSetRoundTrip = kRepetitionTimeout - kMaxRelayDelay - kRelayTimeout;
+constexpr Duration kSlowSetRetention = 30s;
+// Exceeds the time for which a proxy holds a repetition.
+constexpr Duration kSlowSetRepetitionTimeout = 2 * kLeaseRenewalPeriod;
 // FileWatches looks for a due heartbeat every 50 ms.
 constexpr Duration kHeartbeatLead = 80ms;
 // A heartbeat includes the handles that would be due before the next one has been answered.
@@ -104,6 +109,8 @@ Task<> HeartbeatSender::repeat_renewal(SetId proxy_id, pb::ClientHeartbeat::Rene
   };
   TaskScope calls;
   calls.spawn(send_repetition());
+  if (loop.now() < slow_set_expiry_times_[renewal.set_id()])
+    direct_renewal_time = loop.now() + kSlowSetRepetitionTimeout;
   if (!has_proxy_replied && loop.now() < direct_renewal_time)
     co_await replied.wait_for(direct_renewal_time - loop.now());
   if (!is_answered) calls.spawn(renew_directly(renewal.set_id(), renewal.holder(), handle_first_answer));
@@ -127,6 +134,8 @@ Task<SetReply> HeartbeatSender::call_proxy(SetId proxy_id, pb::SetRequest reques
 Task<> HeartbeatSender::renew_directly(SetId set_id, pb::RenewLeases::Holder holder, Handler handler) {
   holder.clear_open_inode_ids();
   const SetReply reply = co_await session_.renewer.renew_leases(set_id, std::move(holder));
+  const MonotonicTime now = session_.get_loop().now();
+  slow_set_expiry_times_[set_id] = now - reply.send_time >= kSlowSetRoundTrip ? now + kSlowSetRetention : now;
   const auto& answers = reply.response.watch_renewals();
   handler(answers.empty() ? pb::WatchRenewal::default_instance() : answers[0], reply.send_time);
 }

@@ -38,6 +38,8 @@ class HeartbeatSender {
   Session& session_;
   ProxyCaller proxies_;
   MonotonicTime next_heartbeat_time_ = MonotonicTime::max();
+  // Until then, the set's last direct answer explains a late renewal, and none is sent beside its repetition.
+  std::map<SetId, MonotonicTime> slow_set_expiry_times_;
   TaskScope tasks_;
 };
 

@@ -15,8 +15,10 @@ constexpr Duration kExclusionPeriod = 30s;
 // A proxy fetches twice for a reader that arrives during a fetch.
 constexpr int kMaxFetchCount = 2;
 // The wait for an owner that answers nobody adds to the request timeout, so it is a fraction of that.
-constexpr Duration kMaxOwnerWait = 10s;
 constexpr int kOwnerWaitDivisor = 16;
+// The queue of a slow owner may be growing, and each ping adds to it.
+constexpr int kSlowOwnerRoundTripCount = 8;
+constexpr int kPingRetentionInRoundTrips = 4;
 
 Task<> store_reply(Task<SetReply> call, std::optional<SetReply>& reply, Notifier& replied) {
   reply = co_await call;
@@ -45,12 +47,19 @@ void ProxyCaller::exclude_proxy(SetId proxy_id) {
 
 Task<> ProxyCaller::wait_for_owner(SetId owner_id) {
   EventLoop& loop = router_.get_loop();
-  const auto [position, is_new] = owner_pings_.try_emplace(owner_id);
-  if (is_new) position->second = std::make_shared<OwnerPing>(OwnerPing{.finished = Notifier(loop)});
-  const std::shared_ptr<OwnerPing> ping = position->second;
-  if (is_new) tasks_.spawn(ping_owner(owner_id, ping));
-  if (!ping->round_trip_time) co_await ping->finished.wait();
-  co_await sleep_for(loop, kMaxFetchCount * ping->round_trip_time.value_or(0s));
+  for (const MonotonicTime start_time = loop.now();;) {
+    const auto [position, is_new] = owner_pings_.try_emplace(owner_id);
+    if (is_new) position->second = std::make_shared<OwnerPing>(OwnerPing{.finished = Notifier(loop)});
+    const std::shared_ptr<OwnerPing> ping = position->second;
+    if (is_new) tasks_.spawn(ping_owner(owner_id, ping));
+    if (!ping->round_trip_time) co_await ping->finished.wait();
+    const Duration round_trip_time = ping->round_trip_time.value_or(0s);
+    if (round_trip_time < kFallbackDelay)
+      co_return co_await sleep_for(loop, kMaxFetchCount * round_trip_time);
+    const Duration remaining_time = start_time + kSlowOwnerRoundTripCount * round_trip_time - loop.now();
+    if (remaining_time <= 0s) co_return;
+    co_await sleep_for(loop, remaining_time);
+  }
 }
 
 Task<> ProxyCaller::ping_owner(SetId owner_id, std::shared_ptr<OwnerPing> ping) {
@@ -58,8 +67,10 @@ Task<> ProxyCaller::ping_owner(SetId owner_id, std::shared_ptr<OwnerPing> ping) 
   request.mutable_ping();
   const SetReply reply = co_await router_.call_set(owner_id, std::move(request));
   ping->round_trip_time = reply.get_status() ? router_.get_loop().now() - reply.send_time : 0s;
-  owner_pings_.erase(owner_id);
   ping->finished.notify_all();
+  if (ping->round_trip_time >= kFallbackDelay)
+    co_await sleep_for(router_.get_loop(), kPingRetentionInRoundTrips * *ping->round_trip_time);
+  owner_pings_.erase(owner_id);
 }
 
 Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_request,
@@ -74,16 +85,19 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
   calls.spawn(store_reply(router_.call_set(proxy_id, std::move(proxy_request)), proxy_reply, replied));
   if (!proxy_reply) co_await replied.wait_for(fallback_delay);
   const Slot slot = owner_request.slot();
-  // A proxy that has just answered a probe or another request is waiting for the owner. If that is
-  // overloaded, a read from each client would keep it so.
-  if (!proxy_reply && router_.has_recent_answer(proxy_id)) {
+  // The proxy may be waiting for the owner. If that is overloaded, a read from each client would keep it so.
+  if (!proxy_reply) {
+    bool is_overdue = false;
     const auto notify_when_overdue = [&]() -> Task<> {
       co_await wait_for_owner(router_.find_owner(slot));
+      is_overdue = true;
       replied.notify_all();
     };
     TaskScope timeout;
     timeout.spawn(notify_when_overdue());
-    co_await replied.wait_for(std::min(kMaxOwnerWait, router_.get_request_timeout() / kOwnerWaitDivisor));
+    const MonotonicTime deadline = loop.now() + router_.get_request_timeout() / kOwnerWaitDivisor;
+    while (!proxy_reply && !is_overdue && loop.now() < deadline && !router_.is_unreachable(proxy_id))
+      co_await replied.wait_for(kFallbackDelay);
   }
   if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
 

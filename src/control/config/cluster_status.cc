@@ -94,6 +94,14 @@ void report_checksum_mismatch(const ServerMonitor& monitor, pb::SetStatus& set, 
   if (set.health() == pb::SetStatus::HEALTHY) set.set_health(pb::SetStatus::DEGRADED);
 }
 
+void report_overload(const ServerMonitor& monitor, pb::SetStatus& set, pb::ClusterStatus& status) {
+  const pb::Heartbeat* leader = monitor.find_leader(set.id());
+  if (leader == nullptr || !leader->is_overloaded()) return;
+  status.add_warnings(fmt::format("set {} is overloaded: most requests take over 1 s to reach its leader {}",
+                                  set.id(), leader->server().name()));
+  if (set.health() == pb::SetStatus::HEALTHY) set.set_health(pb::SetStatus::DEGRADED);
+}
+
 // A member answers Raft heartbeats even if it cannot write its log.
 void report_stalled_logs(const ServerMonitor& monitor, pb::SetStatus& set, pb::ClusterStatus& status) {
   const pb::Heartbeat* leader = monitor.find_leader(set.id());
@@ -174,6 +182,7 @@ void add_set_statuses(const ServerMonitor& monitor, pb::ClusterStatus& status) {
     set.set_target_slot_count(target_counts[set_id]);
     report_stalled_logs(monitor, set, status);
     report_checksum_mismatch(monitor, set, status);
+    report_overload(monitor, set, status);
   }
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kScanPeriod = 1s;
 // A paused leader receives no renewals, so a longer interval between two scans does not count.
 constexpr Duration kMaxCountedInterval = 2 * kScanPeriod;
+// A dead client's locks must expire even if the overload never ends.
+constexpr int kOverloadedTimeDivisor = 8;
 // Longer than the period of renewals, so that nothing is logged about a live holder.
 constexpr Duration kOverdueAge = kFileLockTimeout / 4;
 constexpr std::size_t kBatchKeyCount = 256;
@@ -25,7 +27,10 @@ LockExpirer::Renewal::Renewal(LockExpirer& expirer, const pb::SetRequest& reques
   expirer.renewed_keys_.insert(make_locks_key(request.set_file_locks().inode_id(), position_->first));
 }
 
-LockExpirer::LockExpirer(LeaderContext& context) : context_(context) { tasks_.spawn(scan_periodically()); }
+LockExpirer::LockExpirer(LeaderContext& context, const OverloadDetector& overload)
+    : context_(context), overload_(overload) {
+  tasks_.spawn(scan_periodically());
+}
 
 Task<> LockExpirer::scan_periodically() {
   for (Duration delay{};; delay = kScanPeriod) {
@@ -51,7 +56,8 @@ Duration LockExpirer::observe_record(std::string_view key, const pb::HeldFileLoc
              last != scan.previous_observations.end() && last->second.renewed_at == current.renewed_at) {
     current.silence = last->second.silence;
     if (!is_renewal_delayed(key, last->second.time, scan))
-      current.silence += std::min(current.time - last->second.time, kMaxCountedInterval);
+      current.silence += std::min(current.time - last->second.time, kMaxCountedInterval) /
+                         (overload_.is_overloaded() ? kOverloadedTimeDivisor : 1);
   }
   observations_.emplace(std::string(key), current);
   return current.silence;

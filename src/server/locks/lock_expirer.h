@@ -2,7 +2,7 @@
 // Only time in which a leader ran counts, so a lock survives an outage of its set. The count of an overdue
 // record is logged, so a failover or a handoff does not start it again.
 // Nor does time count in which the set delays a holder's renewal, or the holder may not know the slot's
-// owner.
+// owner. Time in which the leader is overloaded counts in part, since renewals wait in its queue.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -12,6 +12,7 @@
 #include <string>
 
 #include "server/service/leader_context.h"
+#include "server/service/overload_detector.h"
 
 namespace shoal {
 
@@ -33,7 +34,7 @@ class LockExpirer {
     PendingRenewalSet::iterator position_;
   };
 
-  explicit LockExpirer(LeaderContext& context);
+  LockExpirer(LeaderContext& context, const OverloadDetector& overload);
 
  private:
   struct Observation {
@@ -58,6 +59,7 @@ class LockExpirer {
   Duration observe_record(std::string_view key, const pb::HeldFileLocks& record, const Scan& scan);
 
   LeaderContext& context_;
+  const OverloadDetector& overload_;
   ObservationMap observations_;
   absl::flat_hash_set<std::string> renewed_keys_;  // Since the start of the last scan.
   PendingRenewalSet pending_renewals_;

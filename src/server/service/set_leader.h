@@ -80,7 +80,8 @@ class SetLeader {
   ShortLeaseManager short_leases;
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
-  LockExpirer lock_expirer{context};
+  OverloadDetector overload{context};
+  LockExpirer lock_expirer{context, overload};
   OpenWriteDeadlines open_writes{context};
   PendingAppends pending_appends{context};
   ChunkCollector chunk_collector;

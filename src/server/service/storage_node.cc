@@ -105,6 +105,7 @@ pb::Heartbeat StorageNode::make_heartbeat() const {
   heartbeat.set_config_version(std::max(callbacks_.get_assignment_version(), statistics.outgoing_move_epoch));
   heartbeat.set_revival_count(statistics.revival_count);
   for (const SetId set_id : statistics.relayed_set_ids) heartbeat.add_relayed_set_ids(set_id);
+  heartbeat.set_is_overloaded(statistics.is_overloaded);
   heartbeat.set_stored_bytes(engine_->get_statistics().blob_bytes);
   heartbeat.set_index_bytes(engine_->estimate_index_bytes());
   heartbeat.set_wall_time(transport_.get_loop().get_wall_time_ns());

@@ -54,5 +54,32 @@ TEST_F(PendingCallsTest, ReplyToACallThatStartedAfterTheDeadlineEndsTheExtension
   EXPECT_TRUE(reply_.has_value());
 }
 
+TEST_F(PendingCallsTest, LateReplyCounts) {
+  const std::uint64_t call_id = calls_.add_call(500ms, reply_, /*accepts_late_reply=*/true);
+  simulation_.run_for(100ms);
+  const std::uint64_t probe_id = calls_.add_call(500ms, Promise<Result<Message>>(loop_), true);
+  simulation_.run_for(20s);
+  calls_.complete_call(probe_id, Message());
+  calls_.remove_expired_calls();
+  EXPECT_FALSE(reply_.has_value());
+  EXPECT_EQ(calls_.complete_call(call_id, Message()), 20100ms);
+}
+
+TEST_F(PendingCallsTest, PromptReplyToALaterCallEndsTheWaitForALateReply) {
+  calls_.add_call(500ms, reply_, /*accepts_late_reply=*/true);
+  simulation_.run_for(20s);
+  calls_.complete_call(calls_.add_call(500ms, Promise<Result<Message>>(loop_)), Message());
+  calls_.remove_expired_calls();
+  EXPECT_TRUE(reply_.has_value());
+}
+
+TEST_F(PendingCallsTest, WaitForALateReplyEndsAfterOneMinute) {
+  calls_.add_call(500ms, reply_, /*accepts_late_reply=*/true);
+  simulation_.run_for(59s);
+  EXPECT_FALSE(reply_.has_value());
+  simulation_.run_for(3s);
+  EXPECT_TRUE(reply_.has_value());
+}
+
 }  // namespace
 }  // namespace shoal

@@ -36,7 +36,7 @@ class FrameClient final : public ConnectionObserver {
   FrameClient(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
               const Address& address)
       : context_{.loop = loop, .tls_context = std::move(tls_context), .options = options} {
-    connection_->connect(*parse_numeric_address(*parse_address(address)));
+    connection_->connect(*parse_numeric_address(*parse_address(address)), context_.options.silence_timeout);
   }
   ~FrameClient() override { connection_->close(); }
 
@@ -130,6 +130,26 @@ TEST_F(TcpTransportTest, SilentConnectionIsReplaced) {
   start_call(Service::kNode);
   ASSERT_TRUE(wait_until_server_received(2));
   EXPECT_NE(received_[0].peer.connection_id, received_[1].peer.connection_id);
+}
+
+TEST_F(TcpTransportTest, LateReplyOfAPausedServerCounts) {
+  AsioEventLoop server_loop;  // The server is paused whenever this loop does not run.
+  TcpTransport server(server_loop, authority_.issue_context(Role::kServer), kOptions);
+  address_ = *server.listen("127.0.0.1:0");
+  server.set_handler(Service::kNode, record_messages());
+  const auto run_both_until = [&](const auto& condition) {
+    return wait_until(server_loop, [&] {
+      run_for(1ms);
+      return condition();
+    });
+  };
+  start_client({.keepalive_interval = 100ms, .silence_timeout = 1s});
+  const Reply reply = start_call(Service::kNode, {.accepts_late_reply = true}, 1s);
+  ASSERT_TRUE(run_both_until([&] { return received_.size() == 1; }));
+  run_for(2500ms);
+  received_[0].responder({});
+  ASSERT_TRUE(run_both_until([&] { return reply.has_value(); }));
+  EXPECT_THAT(wait_for_reply(reply), IsOk());
 }
 
 TEST_F(TcpTransportTest, ClientTimesOutAStalledHandshake) {
