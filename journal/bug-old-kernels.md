@@ -40,4 +40,5 @@ QEMU's `-icount` advances the clock by instructions instead, but runs all cores 
 | 1 ns for each instruction, one core | `growth-beside-recall-kills-users-of-mapping` had no verdict after 18 minutes |
 | 1 ns, two cores | `writeback-during-arming-disables-mappings` showed its bug |
 | 2 ns, four cores | The growth test showed its bug after 24 s of its 60, and 6 minutes of the host. With parallel cores and a slowed clock it took 3 s, and 80 s |
+| 2 ns, two cores, Linux 6.1 | The kernel hung while it started the second core, also with `tsc=reliable`. So it gets one |
 | 2 ns, two cores | `exec-after-asynchronous-read-deadlocks-mount` showed its bug |

@@ -74,6 +74,7 @@ prepare_kernel() {
 
 [[ $# -ge 2 && $1 =~ ^6\.(1|12|18)$ ]] || exit_with_error "usage: $0 6.1|6.12|6.18 COMMAND..."
 version=$1
+[[ $version != 6.1 ]] || CORE_COUNT=1 # It hangs while it starts a second core under -icount.
 install_packages kernels
 kernel_directory=$BUILD_DIRECTORY/kernels/$version
 mkdir -p "$kernel_directory"
