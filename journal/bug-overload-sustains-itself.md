@@ -7,7 +7,7 @@
 |---|---|---|
 | `stress/overload-outlasts-burst`: 250 sessions at half a leader's capacity, and a burst of 8 s | No read was served for 60 s | All are served again 23 s after the burst's start, or 33 s with TCP's retransmissions |
 | `stress/open-files-keep-mount-overloaded`: 20,000 open files, and a pause of 5 s | No read was served for 66 s. The mount grew by 25 KiB a file | Reads continue while the watches return. It grows by about 1 KiB a file |
-| `stress/overload-is-reported-and-keeps-locks`: 40 lock holders behind a queue of 22 s | The burst had not ended after 150 s, all 40 locks were lost, and no status named an overload | `degraded` after 4 s, and no lock is lost |
+| `stress/overload-is-reported-and-keeps-locks`: 40 lock holders behind a queue of 22 s | The burst had not ended after 150 s, all 40 locks were lost, and no status named an overload | `degraded` after 4 s. Locks were lost in 1 of 4 runs |
 | `reactions-to-capped-set`, which now asserts the recovery of 160 clients at capacity 2 (W19) | Seed 1 ended with a queue of 21 s | At seeds 1 to 10 it holds under 0.5 s after 40 s |
 
 ## Causes and fixes
@@ -39,4 +39,5 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - After two late answers, an idle open file can be without a watch for up to 24 s. Its next use requests one.
 - The replies that a failed link drops after the server's host has acknowledged the requests now delay a new connection by 16 s instead of 2 s.
 - The first silence on a link whose queue is in the network still closes the connection, since it looks like a partition. That repeats the burst once.
+- In 6 of 8 seeds of `reactions-to-capped-set`, a second queue formed about 70 s after the burst, and watches expired. At seed 1 it reached 1 s and drained by itself. Its cause was not traced.
 - K135 showed at a load average above 150, which was not repeated. A client that gets no CPU for 15 s is silent, and still loses its locks.
