@@ -85,8 +85,9 @@ The client then resumes its own renewals.
 - The budget covers file content and listings. Other requests are limited only [for each connection](wire-protocol.md#flow-control).
 - A client whose transfers wait on its bulk or stream connection still sends a renewal every 4 s.
 - A deferred renewal can keep an unlinked file that its client has closed meanwhile, until the deferral ends.
-- A rebuild copies its data during a burst, but writes are not slowed for the new member. It may catch up and vote only after
-  the burst. It starts again if more than an eighth of the capacity is written meanwhile.
+- During a rebuild the log is retained up to 2/3 of the usable space, or an eighth of the capacity if that is more. Once clients have written a quarter of
+  their budget, the leader paces all proposals by the progress of the copy. It does not while that has stalled for 2 s, so a source or a link
+  of under 2 MiB/s can still make a rebuild start again.
 - A change of leader repeats the writes that were admitted and not yet answered.
 - A write whose slot moves while it waits is sent to the former owner first, and then again.
 - A server trusts its authenticated clients to keep within their windows.

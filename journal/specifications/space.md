@@ -14,7 +14,7 @@ The entry's class decides how much of the reserve it may use.
 | [Writeback](#writeback-of-mappings) | The stores to a shared mapping | May use 1/4 of the reserve, and keep 1/16 |
 | Partial removal | `removexattr`, the unlink of one of several links, any unlink, truncation or hole that frees less than it copies, and a change of a page lease that copies over 8 KiB | May use the whole reserve |
 | Removal | Any other unlink, `rmdir`, truncation or hole | Never refused. Without free space, it waits while the records of unlinked files exceed 1/4 of the reserve |
-| Completion | The later steps of an admitted change, the renewal or release of a lock or lease, garbage collection, a recovery | Never refused or delayed |
+| Completion | The later steps of an admitted change, the renewal or release of a lock or lease, garbage collection, a recovery | Never refused or delayed for space |
 
 These limits lie above the space that is kept to compact the index. A member can lack that space, as beside another program's files, or briefly after thousands of rewrites.
 A rewrite then leaves 3/4 of the reserve free, and a partial removal 1/2.

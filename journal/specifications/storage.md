@@ -15,9 +15,10 @@ locations that they name. It also fetches the range of a listing there. A reques
 | Last frame with a sector of the [fill](../../docs/storage.md#data-directory) | Dropped: it was never complete |
 | Any other invalid last frame, or other data after the last valid one | Dropped, and reported as [possibly acknowledged](replication.md#uncertain-elections) |
 | Invalid frame with a valid one after it | The log ends before it and `has_data_loss` is reported until the replica has caught up. No space is freed before the group has a leader |
-| Blob fails its checksum or is unreadable | Fetched from a peer, verified against the stored checksums, written to a pack, and served. Otherwise the read fails; damaged data is never returned |
+| Blob fails its checksum or is unreadable | Fetched from the peers, verified block by block against the stored checksums, appended to a shared pack, and served. A read of a block that no replica has intact fails; damaged data is never returned |
+| One read or write runs for 20 s | The member reports a hung disk. Without other writes, the superblock is rewritten every 10 s to find that out |
 | An index read fails its checksum or gives `EIO` | The engine stops. The next start verifies the index, and keeps it if it is intact |
-| At startup, the index is damaged or lacks a file, or it or the log is unreadable, in two attempts | The engine starts empty with `has_data_loss`. Until it is rebuilt, each start tries the old generation again. That is kept until the replica has caught up, or a rebuild needs its space |
+| At startup, the index is damaged, lacks a file or predates a pass that freed space, or it or the log is unreadable, in two attempts | The engine starts empty with `has_data_loss`. Until it is rebuilt, each start tries the old generation again. That is kept until the replica has caught up, or a rebuild needs its space |
 | Failed log or superblock sync | The engine stops |
 | One superblock copy damaged | Rewritten at startup. With both damaged, the engine does not start: empty the directory |
 | Only the reserve is left | The set [accepts removals, truncations and renames, but no new data](space.md#a-full-set). Renames may use only a part of it |
@@ -26,6 +27,7 @@ locations that they name. It also fetches the range of a listing there. A reques
 | Disk filled by another program | The ballast is released, and then the emergency ballast. Writes that still fail are repeated every 100 ms |
 
 A background scrub reads every blob and every table of the index from the disk, at a limited rate. `scrub()` does the same at full speed.
+A pass skips the blobs that a slot gets while the pass is reading it.
 The superblock holds the next key of the pass and the counts of repairs. It is saved every 10 s while they change, and at a planned
 stop. The index is flushed first if it holds a repair, so a saved position never passes a repair that a crash could undo.
 

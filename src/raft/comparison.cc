@@ -69,6 +69,13 @@ wire::DigestReply Comparison::poll_digest(const wire::DigestRequest& request) {
   renew(request.index(), job);
   if (job.reply.state() == wire::DigestReply::NOT_APPLIED)
     job.computation.spawn(run_job(job, request.scrub()));
+  if (const std::uint32_t hung_seconds = node_.engine.get_sync_latency().hung_seconds();
+      hung_seconds != 0 && job.reply.state() == wire::DigestReply::COMPUTING) {
+    job.computation.cancel_all();
+    job.checkpoint.reset();
+    job.reply.set_state(wire::DigestReply::FINISHED);
+    job.reply.set_error(fmt::format("its disk has hung for {} s", hung_seconds));
+  }
   return job.reply;
 }
 

@@ -106,6 +106,7 @@ void Heartbeats::handle_reply(RemoteMember& member, const wire::HeartbeatReply& 
   contact.lease_expiry = std::max(contact.lease_expiry, MonotonicTime(Duration(reply.lease_expiry_ns())));
   contact.applied_index = reply.applied_index();
   contact.is_rebuilding = reply.is_rebuilding();
+  contact.rebuilt_bytes = reply.rebuilt_bytes();
   contact.is_unverified_copy = reply.is_unverified_copy();
   contact.is_out_of_space = reply.is_out_of_space();
   contact.space = reply.space();

@@ -19,7 +19,8 @@ Proposals::Proposals(Node& node, Quorum& quorum)
     : node_(node),
       released_index_(node.engine.get_last_index()),
       deferral_timer_(node.loop),
-      append_scheduler_(node, quorum) {}
+      append_scheduler_(node, quorum),
+      pacer_(node, quorum) {}
 
 void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promise<Result<std::any>> promise,
                         MonotonicTime deadline) {
@@ -40,6 +41,11 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
   pending_bytes_ += byte_count;
   entry->checksum = compute_entry_checksum(*entry);
   append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency, deadline});
+}
+
+void Proposals::handle_tick() {
+  pacer_.handle_tick();
+  if (!is_paused_) resume();
 }
 
 void Proposals::pause() {
@@ -65,9 +71,11 @@ bool Proposals::fail_if_expired(const Proposal& proposal) {
 
 void Proposals::append_or_queue_proposal(Proposal proposal) {
   if (fail_if_expired(proposal)) return;
-  if (is_paused_) return paused_.push_back(std::move(proposal));
+  const bool is_bulk = proposal.byte_count >= kMinBulkBytes;
+  if (is_paused_ || !paused_.empty() || (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk)))
+    return paused_.push_back(std::move(proposal));
   const Urgency urgency = proposal.urgency;
-  if (proposal.byte_count >= kMinBulkBytes) {
+  if (is_bulk) {
     queued_bulk_.push_back(std::move(proposal));
     append_bulk_proposals();
     return;
@@ -105,7 +113,8 @@ void Proposals::append_proposal(Proposal proposal) {
 void Proposals::append_bulk_proposals() {
   while (!is_paused_ && !queued_bulk_.empty() &&
          appended_bulk_bytes_ <
-             (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
+             (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes) &&
+         pacer_.try_reserve_bytes(queued_bulk_.front().byte_count, /*is_bulk=*/true)) {
     Proposal proposal = std::move(queued_bulk_.front());
     queued_bulk_.pop_front();
     if (fail_if_expired(proposal)) continue;

@@ -10,6 +10,7 @@
 #include "raft/append_scheduler.h"
 #include "raft/commit_meter.h"
 #include "raft/quorum.h"
+#include "raft/rebuild_pacer.h"
 #include "raft/replicated_log.h"
 
 namespace shoal::raft {
@@ -26,6 +27,8 @@ class Proposals {
   // Releases every appended entry.
   void flush();
   void handle_applied_entry(LogIndex index, std::any result);
+  // Call once per heartbeat interval.
+  void handle_tick();
 
   // Sends every member the whole log at once, and appends no proposal until resume() is called.
   void pause();
@@ -57,7 +60,7 @@ class Proposals {
   Node& node_;
   LogIndex released_index_;
   bool is_paused_ = false;
-  std::deque<Proposal> paused_;
+  std::deque<Proposal> paused_;  // By pause(), or behind a small proposal that pacer_ has refused.
   std::deque<Proposal> queued_bulk_;
   std::deque<Proposal> appended_;
   std::uint64_t pending_bytes_ = 0;  // Of all queues.
@@ -68,6 +71,7 @@ class Proposals {
   Timer deferral_timer_;
   AppendScheduler append_scheduler_;
   CommitMeter commit_meter_;
+  RebuildPacer pacer_;
 };
 
 }  // namespace shoal::raft

@@ -28,6 +28,7 @@ struct Contact {
   MonotonicTime lease_expiry = MonotonicTime::min();
   LogIndex applied_index = 0;
   bool is_rebuilding = false;
+  std::uint64_t rebuilt_bytes = 0;
   bool is_unverified_copy = false;
   bool has_other_checksum =
       false;  // A write checksum has differed from the leader's since the last comparison.

@@ -26,7 +26,11 @@ class Replicator {
   // From the sending of entries until the member has acknowledged their sync.
   [[nodiscard]] LatencyMeter& get_write_latency() { return write_latency_; }
   // Returns the size of the entries that the member has acknowledged since the last call.
-  std::uint64_t take_acknowledged_bytes() { return std::exchange(acknowledged_bytes_, 0); }
+  std::uint64_t take_acknowledged_bytes() {
+    return acknowledged_bytes_ - std::exchange(taken_bytes_, acknowledged_bytes_);
+  }
+  // Cumulative.
+  [[nodiscard]] std::uint64_t get_acknowledged_bytes() const { return acknowledged_bytes_; }
   // True if entries were lost in transit, and the member has since answered heartbeats for 20 ticks without
   // receiving one. A slow link or disk delays entries, but loses none.
   [[nodiscard]] bool is_delivery_failing() const;
@@ -76,6 +80,7 @@ class Replicator {
   int stalled_tick_count_ = 0;
   LatencyMeter write_latency_;
   std::uint64_t acknowledged_bytes_ = 0;
+  std::uint64_t taken_bytes_ = 0;  // acknowledged_bytes_ at the last call of take_acknowledged_bytes.
   TaskScope log_read_;
 };
 

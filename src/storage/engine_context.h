@@ -53,7 +53,8 @@ struct EngineContext {
   bool keeps_garbage = false;
   // See StorageEngine::get_oldest_read_id. Shared with the completions, which may outlive the engine.
   std::shared_ptr<std::set<std::uint64_t>> pending_read_ids = std::make_shared<std::set<std::uint64_t>>();
-  std::uint64_t last_read_id = 0;
+  std::shared_ptr<std::set<std::uint64_t>> pending_job_ids = std::make_shared<std::set<std::uint64_t>>();
+  std::uint64_t last_job_id = 0;
 
   void report_fatal_error(const Error& error) {
     if (std::exchange(has_failed, true)) return;
@@ -63,18 +64,21 @@ struct EngineContext {
 
   // Runs `work` on `queue` and returns its result. `work` may outlive the engine, so it must own
   // everything that it uses except the disk and the index factory. It is destroyed off the event loop.
-  // `is_long` exempts a job of kRead from the detection of hung reads.
+  // `is_long` exempts a job of kRead from StorageEngine::get_oldest_read_id.
   template <typename Work>
   Future<std::invoke_result_t<Work&>> run_on_disk(DiskQueue queue, Work work, bool is_long = false) {
     using Value = std::invoke_result_t<Work&>;
     const Promise<Value> promise(loop);
     auto value = std::make_shared<std::optional<Value>>();
-    const std::uint64_t read_id = queue == DiskQueue::kRead && !is_long ? ++last_read_id : 0;
-    if (read_id != 0) pending_read_ids->insert(read_id);
+    const std::uint64_t job_id = ++last_job_id;
+    pending_job_ids->insert(job_id);
+    if (queue == DiskQueue::kRead && !is_long) pending_read_ids->insert(job_id);
     disk.submit(
         queue, [value, work = std::move(work)]() mutable { value->emplace(Work(std::move(work))()); },
-        [value, promise, read_id, read_ids = pending_read_ids, registration = disk.register_job()] {
-          read_ids->erase(read_id);
+        [value, promise, job_id, job_ids = pending_job_ids, read_ids = pending_read_ids,
+         registration = disk.register_job()] {
+          job_ids->erase(job_id);
+          read_ids->erase(job_id);
           promise.set_value(std::move(**value));
         });
     return promise.get_future();

@@ -15,11 +15,10 @@ Result<LoadedGeneration> open_generation(Disk& disk, IndexFactory& index_factory
                                          const StorageOptions& options, OpenedSuperblock& superblock,
                                          GenerationId generation_id) {
   SHOAL_ASSIGN(GenerationFiles files, open_generation_files(disk, index_factory, generation_id));
-  return load_generation(std::move(files), superblock.content.salt(), options.min_segment_bytes,
-                         [&superblock] {
-                           superblock.content.set_has_data_loss(true);
-                           return save_next_version(superblock);
-                         });
+  return load_generation(std::move(files), superblock.content, options.min_segment_bytes, [&superblock] {
+    superblock.content.set_has_data_loss(true);
+    return save_next_version(superblock);
+  });
 }
 
 // A generation that this replaces is kept until the replica has caught up.
@@ -28,7 +27,7 @@ Status create_empty_generation(Disk& disk, IndexFactory& index_factory, OpenedSu
   const GenerationId generation_id = allocate_generation(content);
   SHOAL_TRY(save_next_version(superblock));
   SHOAL_ASSIGN(GenerationFiles files, open_generation_files(disk, index_factory, generation_id));
-  SHOAL_TRY(GenerationBuilder(std::move(files), 0).finish({}));
+  SHOAL_TRY(GenerationBuilder(std::move(files), {}).finish({}));
   if (content.generation() != 0) {
     content.set_has_data_loss(true);
     if (content.damaged_generation() == 0) content.set_damaged_generation(content.generation());
@@ -107,6 +106,7 @@ Status erase_storage_engine(Disk& disk, IndexFactory& index_factory) {
     SHOAL_TRY(storage::remove_generation_files(disk, index_factory, generation_id));
   }
   content.clear_obsolete_generations();
+  content.clear_cleaning_pass_numbers();
   return storage::save_next_version(superblock);
 }
 

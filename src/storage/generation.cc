@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "storage/legacy/checksum_migration.h"
+#include "storage/rebuild_log_limits.h"
 #include "storage/space/space_monitor.h"
 
 namespace shoal::storage {
@@ -11,7 +12,6 @@ namespace {
 
 // Replaying an entry takes about as long as reading this much log.
 constexpr std::uint64_t kReplayBytesPerEntry = 4 * kKiB;
-constexpr std::uint64_t kDiskBytesPerRetainedByte = 8;
 // Bound the memory of the entries that are applied before their sync.
 constexpr std::uint64_t kUnsyncedMemoryDivisor = 8;  // Of StorageOptions::memory_bytes.
 constexpr std::uint64_t kMaxUnsyncedBytes = 16 * kMiB;
@@ -20,7 +20,8 @@ constexpr std::uint64_t kWritableBytesPerUnsyncedByte = 8;
 
 }  // namespace
 
-Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded)
+Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded,
+                       SpaceReclaimer::PassNumberSaver save_pass_number)
     : context_(context),
       files_(std::move(loaded.files.segments)),
       index_(std::move(loaded.files.index)),
@@ -29,8 +30,10 @@ Generation::Generation(EngineContext& context, std::uint64_t salt, LoadedGenerat
       allocator_(context, files_, state_.get_catalog(), std::move(loaded.first_segment)),
       log_(context, files_, salt, std::move(loaded.directory), allocator_, state_.get_index(),
            [this] { handle_frame(); }),
-      blob_reader_(context, files_, state_),
-      reclaimer_(context, files_, state_, log_, allocator_),
+      repair_pack_(context, files_, state_.get_catalog()),
+      blob_reader_(context, files_, state_, repair_pack_),
+      reclaimer_(context, files_, state_, log_, allocator_, repair_pack_, loaded.cleaning_pass_number,
+                 std::move(save_pass_number)),
       logged_bytes_at_flush_(context.statistics.logged_bytes),
       applied_index_at_flush_(state_.get_position().index) {
   state_.get_index().set_synced_index(state_.get_position().index);
@@ -152,16 +155,23 @@ Task<Result<StateBatch>> Generation::read_batch(std::shared_ptr<IndexReader> sna
       });
   if (!batch) state_.get_index().report_error(batch.error());
   if (context_.has_failed) co_return make_error(ErrorCode::kIo, "the storage engine has stopped");
+  std::vector<StateRecord*> damaged_records;
+  std::vector<BlobReader::DamagedBlob> damaged_blobs;
   for (StateRecord& record : batch->records) {
     if (!record.is_damaged || !record.location) continue;
-    Result<Bytes> blob = co_await blob_reader_.repair_blob(record.key, *record.location);
+    damaged_records.push_back(&record);
+    damaged_blobs.push_back({record.key, *record.location});
+  }
+  std::vector<BlobReader::Repair> repairs = co_await blob_reader_.repair_blobs(std::move(damaged_blobs));
+  if (content != BatchContent::kBlobs) co_return batch;
+  for (std::size_t index = 0; index < repairs.size(); ++index) {
+    StateRecord& record = *damaged_records[index];
+    const Status& status = repairs[index].status;
     // A rebuild waits while any member may hold an intact copy, which the damage could otherwise replace.
-    if (!blob && content == BatchContent::kBlobs &&
-        (record.has_transient_error || blob.code() != ErrorCode::kCorruption))
-      co_return Error{ErrorCode::kUnavailable, blob.error().message};
-    if (!blob || content == BatchContent::kBlobsFromDisk) continue;
-    record.content = *std::move(blob);
-    record.is_damaged = false;
+    if (!status && (record.has_transient_error || status.code() != ErrorCode::kCorruption))
+      co_return Error{ErrorCode::kUnavailable, status.error().message};
+    record.content = std::move(repairs[index].content);
+    record.is_damaged = !status;
   }
   co_return batch;
 }
@@ -181,10 +191,10 @@ Task<Status> Generation::verify_index(std::uint64_t bytes_per_second) {
 }
 
 std::uint64_t Generation::get_max_retained_bytes(LogRetention retention) const {
+  std::uint64_t disk_limit = retention.ignore_size_limit ? get_rebuild_log_limit(context_.space)
+                                                         : get_lagging_log_limit(context_.space);
   // Two segments still cover a replica that lags only by the entries in flight.
-  const std::uint64_t disk_limit = can_retain_log(context_)
-                                       ? context_.space.total_bytes / kDiskBytesPerRetainedByte
-                                       : 2 * get_max_segment_bytes(context_);
+  if (!can_retain_log(context_)) disk_limit = 2 * get_max_segment_bytes(context_);
   return retention.ignore_size_limit ? disk_limit
                                      : std::min(disk_limit, context_.options.max_retained_log_bytes);
 }

@@ -14,7 +14,8 @@ namespace shoal::storage {
 
 class Generation {
  public:
-  Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded);
+  Generation(EngineContext& context, std::uint64_t salt, LoadedGeneration loaded,
+             SpaceReclaimer::PassNumberSaver save_pass_number);
 
   SegmentedLog& get_log() { return log_; }
   AppliedState& get_state() { return state_; }
@@ -69,6 +70,7 @@ class Generation {
   AppliedState state_;
   SegmentAllocator allocator_;
   SegmentedLog log_;
+  RepairPack repair_pack_;
   BlobReader blob_reader_;
   SpaceReclaimer reclaimer_;
 

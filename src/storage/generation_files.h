@@ -27,8 +27,8 @@ Status remove_generation_files(Disk& disk, IndexFactory& index_factory, Generati
 // Fills a new generation from checkpoint batches. After a failure, the generation must be abandoned.
 class GenerationBuilder {
  public:
-  GenerationBuilder(GenerationFiles files, std::uint64_t max_pack_bytes)
-      : files_(std::move(files)), max_pack_bytes_(max_pack_bytes) {}
+  GenerationBuilder(GenerationFiles files, const StorageOptions& options)
+      : files_(std::move(files)), options_(options) {}
 
   [[nodiscard]] const GenerationFiles& get_files() const { return files_; }
   // Counts the blobs that arrived without their content.
@@ -44,7 +44,7 @@ class GenerationBuilder {
   Status write_to_index(const KeyValues& writes);
 
   GenerationFiles files_;
-  std::uint64_t max_pack_bytes_;
+  StorageOptions options_;
   SegmentPosition pack_end_{kFirstPackId, 0};
   UsageTable usage_table_;
   std::optional<std::string> last_key_;
@@ -60,11 +60,13 @@ struct LoadedGeneration {
   WritableSegment first_segment;
   LogIndex torn_last_index = 0;                     // As in RecoveryReport.
   std::shared_ptr<MigratingIndex> migrating_index;  // Equals files.index if that lacks checksums, or is null.
+  std::uint64_t cleaning_pass_number = 0;
 };
 
 // Recovers the log and creates a segment to continue it. If synced entries were lost, `record_data_loss`
-// runs before anything hides that. Fails with kCorruption if the index is unusable or the log unreadable.
-Result<LoadedGeneration> load_generation(GenerationFiles files, std::uint64_t salt,
+// runs before anything hides that. Fails with kCorruption if the index is unusable or older than
+// `superblock` requires, or if the log is unreadable.
+Result<LoadedGeneration> load_generation(GenerationFiles files, const pb::Superblock& superblock,
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss);
 

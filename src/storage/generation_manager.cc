@@ -46,7 +46,17 @@ GenerationManager::GenerationManager(EngineContext& context, OpenedSuperblock su
                                      LoadedGeneration loaded)
     : context_(context), superblock_(std::move(superblock)) {
   file_users_[superblock_.content.generation()] = {loaded.files.index, loaded.files.segments};
-  current_ = std::make_shared<Generation>(context, superblock_.content.salt(), std::move(loaded));
+  start_generation(std::move(loaded));
+}
+
+void GenerationManager::start_generation(LoadedGeneration loaded) {
+  const auto save_pass_number = [this, generation_id =
+                                           loaded.files.segments->get_generation_id()](std::uint64_t number) {
+    (*superblock_.content.mutable_cleaning_pass_numbers())[generation_id] = number;
+    return save_superblock();
+  };
+  current_ =
+      std::make_shared<Generation>(context_, superblock_.content.salt(), std::move(loaded), save_pass_number);
 }
 
 Future<Status> GenerationManager::save_superblock() {
@@ -103,27 +113,26 @@ Task<Result<std::unique_ptr<CheckpointInstaller>>> GenerationManager::create_ins
                       }));
   file_users_[generation_id] = {files.index, files.segments};
   co_return std::unique_ptr<CheckpointInstaller>(std::make_unique<Installer>(
-      *this, std::make_shared<GenerationBuilder>(std::move(files), context_.options.max_segment_bytes)));
+      *this, std::make_shared<GenerationBuilder>(std::move(files), context_.options)));
 }
 
 Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuilder> builder,
                                                   AppliedPosition position) {
-  const std::uint64_t salt = superblock_.content.salt();
-  SHOAL_CO_ASSIGN(
-      LoadedGeneration loaded,
-      co_await context_.run_on_disk(
-          DiskQueue::kBackground,
-          [builder, position, salt, size = context_.options.min_segment_bytes]() -> Result<LoadedGeneration> {
-            SHOAL_TRY(builder->finish(position));
-            return load_generation(builder->get_files(), salt, size,
-                                   []() -> Status { return ErrorCode::kCorruption; });
-          }));
+  SHOAL_CO_ASSIGN(LoadedGeneration loaded,
+                  co_await context_.run_on_disk(
+                      DiskQueue::kBackground,
+                      [builder, position, superblock = superblock_.content,
+                       size = context_.options.min_segment_bytes]() -> Result<LoadedGeneration> {
+                        SHOAL_TRY(builder->finish(position));
+                        return load_generation(builder->get_files(), superblock, size,
+                                               []() -> Status { return ErrorCode::kCorruption; });
+                      }));
   // A frame that became durable in the old log after the switch would be acknowledged and then lost.
   current_->stop();
   switch_generation(superblock_.content, loaded.files.segments->get_generation_id());
   *superblock_.content.mutable_scrub() = switch_handler_(builder->get_damaged_blob_count());
   SHOAL_CO_TRY(co_await save_superblock());
-  current_ = std::make_shared<Generation>(context_, salt, std::move(loaded));
+  start_generation(std::move(loaded));
   context_.capacity.divide_between_generations(
       context_.capacity.segment_bytes + current_->get_state().get_catalog().get_totals().allocated_bytes);
   co_return {};

@@ -21,6 +21,7 @@ class GenerationManager {
   void clear_data_loss();
   Task<Result<std::unique_ptr<CheckpointInstaller>>> create_installer();
 
+  Future<Status> save_superblock();
   Future<Status> save_scrub_record(pb::ScrubRecord record);
   // `handler` gets the number of damaged blobs in a rebuilt generation, and returns the scrub record that is
   // saved with the switch to it.
@@ -37,7 +38,7 @@ class GenerationManager {
   // Expires when no object and no disk job uses the generation's files.
   using FileUsers = std::pair<std::weak_ptr<const void>, std::weak_ptr<const void>>;
 
-  Future<Status> save_superblock();
+  void start_generation(LoadedGeneration loaded);
   Task<> report_save_result(Future<Status> save, Promise<Status> promise);
   Task<Status> commit_generation(std::shared_ptr<GenerationBuilder> builder, AppliedPosition position);
   [[nodiscard]] bool can_remove(GenerationId generation_id) const;

@@ -14,16 +14,19 @@ constexpr std::size_t kMaxSavedKeySize = 512;
 struct ScrubbedBatch {
   std::optional<std::string> next_key;  // Absent at the end.
   std::uint64_t cost_bytes = 0;
+  SkippedKeyRange skipped_range;  // For the next batch.
 };
 
-// Adds the results to `report`.
+// Adds the results to `report`, except for repaired_count.
 Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<Generation> generation,
-                                        std::string first_key, ScrubReport& report) {
+                                        std::string first_key, SkippedKeyRange skipped_range,
+                                        ScrubReport& report) {
   AppliedState& state = generation->get_state();
   const ReadPin pin = state.get_pins().acquire_pin();
-  SHOAL_CO_ASSIGN(StateBatch batch, co_await generation->read_batch(state.create_snapshot().create_reader(),
-                                                                    std::move(first_key), kBatchBytes,
-                                                                    BatchContent::kBlobsFromDisk));
+  const std::shared_ptr<IndexReader> snapshot = state.create_snapshot().create_reader();
+  SHOAL_CO_ASSIGN(StateBatch batch, co_await generation->read_batch(
+                                        create_skipping_reader(snapshot, skipped_range), std::move(first_key),
+                                        kBatchBytes, BatchContent::kBlobsFromDisk));
   std::uint64_t blob_count = 0;
   for (const StateRecord& record : batch.records) {
     if (!record.location) continue;
@@ -33,16 +36,24 @@ Task<Result<ScrubbedBatch>> scrub_batch(EngineContext& context, std::shared_ptr<
     report.blob_bytes += size;
     context.statistics.scrubbed_bytes += size;
     if (!record.is_damaged) continue;
-    // A repair moves the blob. A removal or a replacement during the repair also ends the damage.
-    SHOAL_CO_ASSIGN(const std::optional<std::string_view> location, state.get_index().find(record.key));
-    const bool has_moved = location != encode_location(*record.location);
-    ++(has_moved ? report.repaired_count : report.unrepairable_count);
-    if (!has_moved && report.unrepairable_keys.size() < ScrubReport::kMaxListedKeyCount)
+    const BlobReader::DamagedBlob blob{record.key, *record.location};
+    if (!co_await generation->get_blob_reader().find_remaining_damage(blob)) continue;
+    ++report.unrepairable_count;
+    if (report.unrepairable_keys.size() < ScrubReport::kMaxListedKeyCount)
       report.unrepairable_keys.push_back(record.key);
   }
   report.blob_count += blob_count;
+  if (batch.next_key && *batch.next_key >= skipped_range.end) {
+    Future<Result<SkippedKeyRange>> search = context.run_on_disk(
+        DiskQueue::kBackground,
+        [snapshot, key = *batch.next_key] { return find_unused_group_end(*snapshot, key); });
+    Result<SkippedKeyRange> range = co_await search;
+    if (!range) state.get_index().report_error(range.error());
+    SHOAL_CO_ASSIGN(skipped_range, std::move(range));
+  }
   co_return ScrubbedBatch{std::move(batch.next_key),
-                          std::max(batch.byte_count, blob_count * kMinBytesPerRead)};
+                          std::max(batch.byte_count, blob_count * kMinBytesPerRead),
+                          std::move(skipped_range)};
 }
 
 }  // namespace
@@ -94,8 +105,9 @@ Duration Scrubber::choose_pause() const {
 Task<> Scrubber::run_background_batch() {
   ScrubReport report;
   std::shared_ptr<Generation> generation = generations_.get_current();
+  if (record_.mutable_pass()->next_key().empty()) skipped_range_ = {};
   const Result<ScrubbedBatch> batch =
-      co_await scrub_batch(context_, generation, record_.mutable_pass()->next_key(), report);
+      co_await scrub_batch(context_, generation, record_.pass().next_key(), skipped_range_, report);
   if (!batch) co_return;
   if (!batch->next_key && !co_await generation->verify_index(context_.options.scrub_bytes_per_second))
     co_return;
@@ -105,6 +117,7 @@ Task<> Scrubber::run_background_batch() {
   pass.set_unrepairable_count(pass.unrepairable_count() + report.unrepairable_count);
   if (const std::optional<std::string>& next_key = batch->next_key) {
     pass.set_next_key(*next_key);
+    skipped_range_ = batch->skipped_range;
   } else {
     finish_pass(pass.unrepairable_count());
   }
@@ -116,20 +129,23 @@ Task<Result<ScrubReport>> Scrubber::run_requested_pass() {
   const auto report = std::make_shared<ScrubReport>();
   requested_report_ = report;
   const std::uint64_t initial_repair_count = context_.statistics.repair_count;
+  SkippedKeyRange skipped_range;
   for (std::optional<std::string> next_key = ""; next_key;) {
     const std::shared_ptr<Generation> generation = generations_.get_current();
-    SHOAL_CO_ASSIGN(ScrubbedBatch batch, co_await scrub_batch(context_, generation, *next_key, *report));
+    SHOAL_CO_ASSIGN(ScrubbedBatch batch,
+                    co_await scrub_batch(context_, generation, *next_key, skipped_range, *report));
+    skipped_range = std::move(batch.skipped_range);
     next_key = std::move(batch.next_key);
     if (!next_key) SHOAL_CO_TRY(co_await generation->verify_index(0));
     // The report must describe the generation that a rebuild has installed meanwhile.
     if (generation->is_stopped()) {
       next_key = "";
+      skipped_range = {};
       *report = {};
     }
   }
   // A read or the background pass may have reached a damaged blob first.
-  report->repaired_count =
-      std::max(report->repaired_count, context_.statistics.repair_count - initial_repair_count);
+  report->repaired_count = context_.statistics.repair_count - initial_repair_count;
   finish_pass(report->unrepairable_count);
   SHOAL_CO_TRY(co_await save_record());
   co_return *report;

@@ -1,7 +1,8 @@
 // Verifies every key and blob in key order, repairs damaged blobs, and keeps the durable record of both.
 //
 // Invariants:
-// - In a saved pass, every key before next_key has been verified, and its repair is durable.
+// - In a saved pass, every key before next_key that existed at its start has been verified, and its repair is
+// durable.
 // - A pass continues across a rebuild, whose blobs are verified as they arrive. If one arrives damaged, it is
 //   counted as unrepairable and a new pass starts at once.
 #pragma once
@@ -10,6 +11,7 @@
 
 #include "proto/raft.pb.h"
 #include "storage/generation_manager.h"
+#include "storage/skipped_key_range.h"
 
 namespace shoal::storage {
 
@@ -42,6 +44,7 @@ class Scrubber {
   EngineContext& context_;
   GenerationManager& generations_;
   pb::ScrubRecord record_;
+  SkippedKeyRange skipped_range_;  // Of the background pass.
   std::weak_ptr<const ScrubReport> requested_report_;
   // Values of StorageStatistics::repair_count: that record_ includes, and that a flush has made durable.
   std::uint64_t recorded_repair_count_ = 0;

@@ -3,6 +3,7 @@
 #include "base/common/escape.h"
 #include "base/common/hash.h"
 #include "storage/checkpoint.h"
+#include "storage/disk_watchdog.h"
 #include "storage/engine_startup.h"
 #include "storage/generation_manager.h"
 #include "storage/index/index_keys.h"
@@ -29,6 +30,7 @@ class Engine final : public StorageEngine {
                                                      get_statistics().segment_bytes, index_size));
     update_usage();
     tasks_.spawn(run_ticks());
+    tasks_.spawn(watchdog_.run_checks());
     if (context_.options.scrub_bytes_per_second > 0) tasks_.spawn(scrubber_.run_background_passes());
     return {};
   }
@@ -215,7 +217,10 @@ class Engine final : public StorageEngine {
     SHOAL_CO_ASSIGN(const BlobLocation location, find_location(key));
     if (std::optional<Bytes> blob = generation->get_blob_reader().find_cached_blob(location))
       co_return *std::move(blob);
-    co_return co_await generation->get_blob_reader().read_from_disk(location, 0, location.size);
+    Result<Bytes> blob = co_await generation->get_blob_reader().read_from_disk(location, 0, location.size);
+    if (blob.code() != ErrorCode::kCorruption) co_return blob;
+    // The peer verifies each block, and may have the others.
+    co_return co_await generation->get_blob_reader().read_intact_blocks(location);
   }
 
   Task<Result<ScrubReport>> scrub() override { return scrubber_.run_requested_pass(); }
@@ -224,7 +229,9 @@ class Engine final : public StorageEngine {
     return context_.pending_read_ids->empty() ? 0 : *context_.pending_read_ids->begin();
   }
   [[nodiscard]] pb::SyncLatency get_sync_latency() const override {
-    return context_.sync_latencies.get_status(context_.loop.now());
+    pb::SyncLatency latency = context_.sync_latencies.get_status(context_.loop.now());
+    latency.set_hung_seconds(watchdog_.get_hung_seconds());
+    return latency;
   }
 
   [[nodiscard]] StorageSpace get_space() const override {
@@ -337,6 +344,7 @@ class Engine final : public StorageEngine {
   RecoveryReport report_;
   GenerationManager generations_;
   Scrubber scrubber_{context_, generations_};
+  DiskWatchdog watchdog_{context_, generations_};
   DroppedEntryFiles dropped_entry_files_{context_};
   LogRetention retention_;
   std::uint64_t write_checksum_ = 0;

@@ -135,9 +135,15 @@ void switch_generation(pb::Superblock& content, std::uint64_t generation_id) {
   remove_obsolete_generation(content, generation_id);
 }
 
+std::uint64_t get_cleaning_pass_number(const pb::Superblock& content, std::uint64_t generation_id) {
+  const auto found = content.cleaning_pass_numbers().find(generation_id);
+  return found == content.cleaning_pass_numbers().end() ? 0 : found->second;
+}
+
 void remove_obsolete_generation(pb::Superblock& content, std::uint64_t generation_id) {
   auto& ids = *content.mutable_obsolete_generations();
   ids.erase(std::remove(ids.begin(), ids.end(), generation_id), ids.end());
+  if (generation_id != content.generation()) content.mutable_cleaning_pass_numbers()->erase(generation_id);
 }
 
 }  // namespace shoal::storage

@@ -28,5 +28,7 @@ std::uint64_t allocate_generation(pb::Superblock& content);
 // Makes `generation_id` current and the previous generation obsolete.
 void switch_generation(pb::Superblock& content, std::uint64_t generation_id);
 void remove_obsolete_generation(pb::Superblock& content, std::uint64_t generation_id);
+// Returns 0 if no pass has freed space of the generation.
+std::uint64_t get_cleaning_pass_number(const pb::Superblock& content, std::uint64_t generation_id);
 
 }  // namespace shoal::storage

@@ -109,6 +109,13 @@ class SetRepairPlanner {
         monitor_.is_log_stalled(leader, *status, replacement_delay_)) {
       return true;
     }
+    // A set whose majority hangs could not commit the replacement, and may yet need this member's data.
+    const auto is_hung = [this](const pb::MemberStatus& other) {
+      return monitor_.is_disk_hung(other.member());
+    };
+    if (monitor_.is_disk_hung(member, replacement_delay_) &&
+        std::ranges::count_if(leader.replica().members(), is_hung) == 1)
+      return true;
     if (status != nullptr && status->is_alive()) return false;
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
     if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;

@@ -181,8 +181,16 @@ const pb::Heartbeat* ServerMonitor::find_leader(SetId set_id) const {
   return replica_set == nullptr ? nullptr : find_leader(*replica_set);
 }
 
+bool ServerMonitor::is_disk_hung(const pb::RaftMember& member, Duration min_duration) const {
+  const pb::Heartbeat* heartbeat = find_heartbeat(member);
+  if (heartbeat == nullptr) return false;
+  const std::chrono::seconds duration(heartbeat->replica().diagnostics().sync_latency().hung_seconds());
+  return duration > 0s && duration >= min_duration;
+}
+
 bool ServerMonitor::is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member,
                                    Duration min_duration) const {
+  if (is_disk_hung(member.member(), min_duration)) return true;
   const ServerReport& report = reports_.at(leader.server().name());
   const auto lag = report.lags.find(member.member().id());
   return lag != report.lags.end() &&

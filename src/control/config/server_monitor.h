@@ -62,8 +62,10 @@ class ServerMonitor {
   // Returns the heartbeat of the live leader among the servers of a set, or null.
   [[nodiscard]] const pb::Heartbeat* find_leader(const pb::ReplicaSet& replica_set) const;
   [[nodiscard]] const pb::Heartbeat* find_leader(SetId set_id) const;
-  // True if `member` lacks log entries, and has neither stored anything nor restarted for `min_duration` and
-  // for the liveness timeout. `leader` is a result of find_leader.
+  // True if `member` reports that its disk has hung for `min_duration`.
+  [[nodiscard]] bool is_disk_hung(const pb::RaftMember& member, Duration min_duration = 0s) const;
+  // True if is_disk_hung, or if `member` lacks log entries, and has neither stored anything nor restarted for
+  // `min_duration` and for the liveness timeout. `leader` is a result of find_leader.
   [[nodiscard]] bool is_log_stalled(const pb::Heartbeat& leader, const pb::MemberStatus& member,
                                     Duration min_duration = 0s) const;
   // True if `server` is alive and its disk is empty and promised to no set.

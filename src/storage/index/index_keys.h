@@ -16,6 +16,9 @@ constexpr std::string_view kAppliedRecordKey =
 constexpr std::string_view kExtentKeyPrefix =
     "\xFF"
     "e";
+constexpr std::string_view kCleaningPassKey =
+    "\xFF"
+    "p";
 constexpr std::string_view kRecoveryPointKey =
     "\xFF"
     "r";

@@ -71,7 +71,10 @@ std::vector<CleaningCandidate> SpaceReclaimer::select_candidates() {
 
 Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   mode_ = mode;
-  const std::vector<CleaningCandidate> candidates = select_candidates();
+  std::vector<CleaningCandidate> candidates = select_candidates();
+  std::erase_if(candidates, [this](const CleaningCandidate& candidate) {
+    return !repair_pack_.try_release_segment(candidate.segment_id, candidate.usage);
+  });
   if (candidates.empty()) co_return false;
   for (const CleaningCandidate& candidate : candidates) {
     // The snapshot would not show blobs that this pass adds.
@@ -79,11 +82,16 @@ Task<bool> SpaceReclaimer::run_pass(CleaningMode mode) {
   }
   pass_garbage_bytes_ = sum_new_garbage(candidates);
   was_busy_at_pass_start_ = allocator_.is_busy();
+  std::string encoded_number;
+  append_big_endian(encoded_number, ++pass_number_);
+  state_.get_index().put(kCleaningPassKey, encoded_number);
   state_.store_recovery_point(log_.get_directory().get_recovery_point());
   const std::shared_ptr<IndexReader> snapshot = state_.create_snapshot().create_reader();
   reader_epoch_ = state_.get_pins().end_epoch();
-  if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion) && !co_await state_.get_index().flush())
-    co_return false;
+  if (is_enforced(SafetyRule::kFlushIndexBeforeSegmentDeletion)) {
+    if (!co_await state_.get_index().flush()) co_return false;
+    if (!co_await save_pass_number_(pass_number_)) co_return false;
+  }
   co_await wait_for_readers();
 
   // Moved blobs take space twice until the next pass.

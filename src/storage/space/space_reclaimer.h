@@ -1,7 +1,8 @@
 // Frees the space of removed and never-referenced payloads, and of old log entries.
 //
 // Space is freed only when all of these hold: the log no longer includes the segment, a flushed index state
-// no longer points to the space, and every reader that started before that state has finished.
+// no longer points to the space, the superblock requires that state, and every reader that started before
+// that state has finished.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -9,6 +10,7 @@
 #include <functional>
 
 #include "storage/applied_state.h"
+#include "storage/blob/repair_pack.h"
 #include "storage/log/segmented_log.h"
 #include "storage/space/cleaning_candidates.h"
 #include "storage/space/segment_cleaning.h"
@@ -17,9 +19,20 @@ namespace shoal::storage {
 
 class SpaceReclaimer {
  public:
+  // Durably records, outside the index, that the pass of this number may free space.
+  using PassNumberSaver = std::function<Future<Status>(std::uint64_t)>;
+
   SpaceReclaimer(EngineContext& context, std::shared_ptr<SegmentFiles> files, AppliedState& state,
-                 SegmentedLog& log, const SegmentAllocator& allocator)
-      : context_(context), files_(std::move(files)), state_(state), log_(log), allocator_(allocator) {
+                 SegmentedLog& log, const SegmentAllocator& allocator, RepairPack& repair_pack,
+                 std::uint64_t pass_number, PassNumberSaver save_pass_number)
+      : context_(context),
+        files_(std::move(files)),
+        state_(state),
+        log_(log),
+        allocator_(allocator),
+        repair_pack_(repair_pack),
+        pass_number_(pass_number),
+        save_pass_number_(std::move(save_pass_number)) {
     context_.statistics.inconsistent_segment_count = 0;  // Those of an earlier generation are gone.
   }
 
@@ -57,6 +70,9 @@ class SpaceReclaimer {
   AppliedState& state_;
   SegmentedLog& log_;
   const SegmentAllocator& allocator_;
+  RepairPack& repair_pack_;
+  std::uint64_t pass_number_;  // Of the latest pass in the life of the generation.
+  PassNumberSaver save_pass_number_;
   CleaningMode mode_ = CleaningMode::kEconomical;
   std::weak_ptr<const void> reader_epoch_;  // Of the readers that started before the latest pass.
   std::uint64_t pass_garbage_bytes_ = 0;

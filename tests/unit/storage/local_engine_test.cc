@@ -220,6 +220,57 @@ TEST_F(LocalEngineTest, ScrubFindsDamageThatTheBlockCacheHides) {
   EXPECT_TRUE(fatal_error_);
 }
 
+TEST_F(LocalEngineTest, VerificationCoversEveryBlockOfATable) {
+  constexpr std::size_t kFooterSize = 53;  // It has padding.
+  const std::shared_ptr<Index> index = *index_factory_->open_index("verified");
+  for (int key_index = 0; key_index < 8000; ++key_index) {
+    const std::string key = std::to_string(key_index);
+    ASSERT_TRUE(index->write(std::array{IndexWrite{key, ""}}));
+  }
+  ASSERT_TRUE(index->flush());
+  const std::string path = index->list_files().at(0);
+  const auto flip_bit = [&path](std::streamoff offset) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ 1));
+  };
+  const auto end_offset = static_cast<std::streamoff>(*index->verify_file(path) - kFooterSize);
+  // The filter and the block index follow the data.
+  for (std::streamoff offset = 0; offset < end_offset;
+       offset += std::max<std::streamoff>((end_offset - offset) / 40, 20)) {
+    flip_bit(offset);
+    EXPECT_EQ(index->verify_file(path).code(), ErrorCode::kCorruption)
+        << "offset=" << offset << " end_offset=" << end_offset;
+    flip_bit(offset);
+  }
+  EXPECT_TRUE(index->verify_file(path));
+}
+
+TEST_F(LocalEngineTest, AnIndexFromBeforeACleaningPassCountsAsDamaged) {
+  const std::filesystem::path index_path = directory_.get_path() / "index-1";
+  const TemporaryDirectory old_index;
+  commit_mixed_keys();
+  stop_cleanly();
+  copy(index_path, old_index.get_path());
+  restart();
+  // The removals of bulk blobs punch holes, and the log that follows the old index stays complete.
+  const std::uint64_t segment_bytes = engine_->get_statistics().segment_bytes;
+  commit({{"B33", std::nullopt}, {"B36", std::nullopt}, {"B39", std::nullopt}});
+  const std::uint64_t flush_count = engine_->get_statistics().index_flush_count;
+  ASSERT_TRUE(loop_.run_until_complete(wait_for_condition([&] {
+    const StorageStatistics statistics = engine_->get_statistics();
+    return statistics.index_flush_count > flush_count && statistics.segment_bytes < segment_bytes;
+  })));
+  stop_cleanly();
+  remove_all(index_path);
+  copy(old_index.get_path(), index_path);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart();
+    EXPECT_TRUE(engine_->get_recovery_report().has_data_loss);
+    EXPECT_EQ(engine_->get_applied_position().index, 0U);
+  }
+}
+
 TEST_F(LocalEngineTest, StopsOnAnUnreadableTableAndRestartsEmpty) {
   commit_mixed_keys();
   ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));

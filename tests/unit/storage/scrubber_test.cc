@@ -136,5 +136,49 @@ TEST_F(ScrubberTest, CountsRepairsByReadsAndRecoveriesFromADamagedLog) {
   EXPECT_EQ(get_status().recovery_count(), 1);
 }
 
+TEST_F(ScrubberTest, RepairsCombineTheIntactBlocksOfTwoCopies) {
+  constexpr std::uint64_t kBlockSize = 32 * kKiB;
+  const std::string content = generate(3 * kBlockSize);
+  for (EngineFixture* fixture : {&scrubbed_, &engine_})
+    fixture->commit({{"Bcomplete", content}, {"Bpartial", content}});
+  flush_and_restart();
+  restart_cleanly();
+  scrubbed_.set_peer(engine_);
+  for (const char* key : {"Bcomplete", "Bpartial"}) {
+    scrubbed_.damage_blob(key, 0);
+    engine_.damage_blob(key, kBlockSize);
+  }
+  for (EngineFixture* fixture : {&scrubbed_, &engine_}) fixture->damage_blob("Bpartial", 2 * kBlockSize);
+  const ScrubReport report = *simulation_.run_task(scrubbed_->scrub());
+  EXPECT_EQ(report.repaired_count, 1);
+  EXPECT_EQ(report.unrepairable_keys, std::vector<std::string>{"Bpartial"});
+
+  // A rebuilt replica has no peer here.
+  EngineFixture rebuilt(simulation_, "rebuilt");
+  const std::unique_ptr<Checkpoint> checkpoint = scrubbed_->create_checkpoint();
+  ASSERT_TRUE(
+      simulation_.run_task(rebuilt.receive_checkpoint(*checkpoint)->commit(checkpoint->get_position())));
+  for (EngineFixture* fixture : {&scrubbed_, &rebuilt}) {
+    EXPECT_TRUE(fixture->read_blob("Bcomplete")->view() == content);
+    const Result<Bytes> blocks = fixture->read_blob("Bpartial", 0, 2 * kBlockSize);
+    EXPECT_TRUE(blocks && content.starts_with(blocks->view()));
+    EXPECT_EQ(fixture->read_blob("Bpartial").code(), ErrorCode::kCorruption);
+  }
+}
+
+TEST_F(ScrubberTest, RepairsByReadsShareAPack) {
+  scrubbed_.set_peer(engine_);
+  simulation_.run_for(5s);
+  const std::uint64_t segment_count = scrubbed_->get_statistics().segment_count;
+  for (int index = 0; index < 30; ++index) {
+    const std::string key = fmt::format("B{:04}", index);
+    scrubbed_.damage_blob(key);
+    ASSERT_TRUE(scrubbed_.read_blob(key));
+    simulation_.run_for(1s);
+  }
+  EXPECT_EQ(get_status().repaired_count(), 30);
+  EXPECT_LE(scrubbed_->get_statistics().segment_count, segment_count + 2);
+}
+
 }  // namespace
 }  // namespace shoal::storage
