@@ -9,6 +9,7 @@
 #include "base/runtime/task.h"
 #include "rpc/transport.h"
 #include "server/admission/space_cost.h"
+#include "state/history/versioning_store.h"
 #include "state/migration/move_state.h"
 #include "state/namespace/inode_counting_store.h"
 #include "state/namespace/read_set.h"
@@ -72,6 +73,7 @@ struct ApplyContext {
   SetState& state;
   MoveState& moves;
   InodeCountingStore& inode_counter;
+  VersioningStore& history;
   const pb::SetCommand& command;
   std::uint32_t payload_size = 0;  // Of the command's first payload.
   pb::SetResponse& response;
