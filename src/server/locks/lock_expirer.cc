@@ -89,7 +89,8 @@ Task<> LockExpirer::scan_records() {
         scan_owned_records(context_.state.store, Table::kFileLocks, context_.state.get_owned_slots(),
                            visit_record, *std::exchange(cursor, std::nullopt));
     if (!scanned) co_return;
-    if (expiry.has_expire_file_locks()) co_await context_.propose(expiry);
+    // An expiry raises the file's data epoch, which a recovery needs as evidence of a loss.
+    if (expiry.has_expire_file_locks() && !context_.is_fenced()) co_await context_.propose(expiry);
     if (silences.has_record_silences()) co_await context_.propose(silences);
     if (cursor) co_await sleep_for(context_.loop, 1ms);
   }
