@@ -12,6 +12,7 @@ learner with the voter at its index. The store makes each such pair safe in any 
 k-th undesired voter fails when a departing voter is reinstated at another index. Promoting no learner until all have caught up makes one copy wait for another, and still has a wrong step.
 
 **Kept.** A departing voter that is down is removed first, whatever its domain: three working replicas in two domains survive more than two working replicas do.
+The status then reports the shared domain, because it checks the voters as well as the desired members (`PlanningTest.StatusReportsVotersThatShareADomainDuringAReplacement`).
 
 **Cost.** A spare in the domain of a departing voter is refused until that voter's replacement ends, also for a lost member.
 

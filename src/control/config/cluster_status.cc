@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/config/set_formation.h"
 #include "control/config/space_planner.h"
 #include "control/config/spare_capacity.h"
 #include "protocol/dropped_entry_warnings.h"
@@ -68,7 +69,9 @@ pb::SetStatus build_set_status(const ServerMonitor& monitor, const pb::SetRecord
     status.set_stored_bytes(leader->stored_bytes());
     status.set_is_disputed(leader->replica().is_disputed());
   }
-  status.set_shares_failure_domain(monitor.get_configuration().shares_failure_domain(set));
+  status.set_shares_failure_domain(
+      monitor.get_configuration().shares_failure_domain(set) ||
+      (leader != nullptr && do_voters_share_failure_domain(monitor.get_configuration(), leader->replica())));
   for (const pb::RaftMember& member : set.members()) {
     pb::MemberStatus& member_status = *status.add_members();
     const auto* leader_view =

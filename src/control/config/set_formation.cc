@@ -122,6 +122,15 @@ std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std
   return groups;
 }
 
+bool do_voters_share_failure_domain(const Configuration& configuration, const pb::ReplicaStatus& leader) {
+  pb::SetRecord voters;
+  for (const pb::MemberStatus& status : leader.members()) {
+    if (status.is_voter() && status.member().id() != leader.outgoing_id())
+      *voters.add_members() = status.member();
+  }
+  return configuration.shares_failure_domain(voters);
+}
+
 Result<const pb::ServerRecord*> choose_spare(const ServerMonitor& monitor, const pb::SetRecord& set,
                                              const std::string& replaced_name,
                                              const std::set<std::string>& excluded_names,

@@ -25,6 +25,10 @@ std::vector<ServerGroup> form_groups(std::vector<pb::ServerRecord>& servers, std
 bool is_domain_permitted(const Configuration& configuration, const pb::SetRecord& set,
                          const std::string& replaced_name, const pb::ServerRecord& server);
 
+// True if two voters in the status of a set's `leader` are in one failure domain, besides one that is
+// leaving.
+bool do_voters_share_failure_domain(const Configuration& configuration, const pb::ReplicaStatus& leader);
+
 // Returns the best spare to join `set` in place of the member named `replaced_name` (or of none).
 // It prefers a new failure domain, then the set's capacity, then the replaced server with a new disk.
 // The domain of another member, or of its departing predecessor, needs `allows_shared_domain`, or a set whose

@@ -364,6 +364,19 @@ TEST_F(PlanningTest, RemovedMemberIsAddedAgainAfterItsSuccessorFails) {
   EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
 }
 
+TEST_F(PlanningTest, StatusReportsVotersThatShareADomainDuringAReplacement) {
+  start_server("a2", "a");
+  start_server("b2", "b");
+  create_one_set();
+  ASSERT_TRUE(remove_server("a1"));
+  ASSERT_TRUE(remove_server("b1"));
+  EXPECT_FALSE(build_cluster_status(monitor_, {}).sets(0).shares_failure_domain());
+  // The leader has removed b1, which was down, when the copy to a2 ended.
+  *heartbeats_.at("a1").mutable_replica()->mutable_members(1)->mutable_member() = get_set(1).members(0);
+  run_controller();
+  EXPECT_TRUE(build_cluster_status(monitor_, {}).sets(0).shares_failure_domain());
+}
+
 TEST_F(PlanningTest, MemberThatItsLeaderHearsIsNotReplaced) {
   start_server("spare", "d");
   create_one_set();
