@@ -8,6 +8,9 @@ spare in its own rack. The first finished spare displaced the member of the othe
 **Fix.** The store already gave a spare the index of the member that it replaces. The leader now keeps its voters in that order (`align_voters`), and swaps a
 learner with the voter at its index. The store makes each such pair safe in any order of the copies: while another copy is pending, a spare may not be in the domain of a departing voter.
 
+**The same mistake.** `reinstated-member-shares-failure-domain`: the controller reinstated any working departing member for any lost one, without a check of its domain.
+The set then shared a domain for good. It now checks the domain, and prefers a spare for a lost voter, which is not the departing member's successor.
+
 **Options.** A predecessor's id or a domain in `RaftMember` changes the log's format, and the members of existing sets would lack it. Pairing the k-th learner with the
 k-th undesired voter fails when a departing voter is reinstated at another index. Promoting no learner until all have caught up makes one copy wait for another, and still has a wrong step.
 
@@ -16,4 +19,5 @@ The status then reports the shared domain, because it checks the voters as well 
 
 **Cost.** A spare in the domain of a departing voter is refused until that voter's replacement ends, also for a lost member.
 
-**Tests.** The script, and `PlanningTest.SpareInTheDomainOfADepartingVoterWaitsForItsReplacement`.
+**Tests.** The two scripts. The simulation `overlapping-replacements` replaces members, erases disks and ends the copies in a random order, and checks each millisecond
+that the intact voters have lost no domain. With only the first fix, it failed on 3 of 30 seeds. Also `PlanningTest.SpareInTheDomainOfADepartingVoterWaitsForItsReplacement`.

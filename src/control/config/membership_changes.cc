@@ -140,8 +140,11 @@ class SetRepairPlanner {
   bool replace_lost_member(pb::SetRecord& set, const pb::Heartbeat& leader) {
     if (set.members_size() < kReplicaCount) return assign_spare(set, {});
     for (const pb::RaftMember& member : set.members()) {
-      if (is_lost(member, leader) && (reinstate_member(set, member, leader) || assign_spare(set, member)))
-        return true;
+      if (!is_lost(member, leader)) continue;
+      // A lost voter is no successor of a departing member, which an administrator may want to retire.
+      const pb::MemberStatus* status = find_member_status(leader.replica(), member.id());
+      if (status != nullptr && status->is_voter() && assign_spare(set, member)) return true;
+      if (reinstate_member(set, member, leader) || assign_spare(set, member)) return true;
     }
     return false;
   }
@@ -154,7 +157,8 @@ class SetRepairPlanner {
       const pb::MemberStatus* status = find_member_status(leader.replica(), position->id());
       const pb::ServerRecord* server = configuration_.find_server(position->name());
       if (status == nullptr || !is_working_voter(*status) || monitor_.is_log_stalled(leader, *status) ||
-          server == nullptr || !server->is_added() || server->member_id() != position->id()) {
+          server == nullptr || !server->is_added() || server->member_id() != position->id() ||
+          !is_domain_permitted(configuration_, set, replaced.name(), *server)) {
         continue;
       }
       departing_members.erase(position);
