@@ -20,4 +20,4 @@ The status then reports the shared domain, because it checks the voters as well 
 **Cost.** A spare in the domain of a departing voter is refused until that voter's replacement ends, also for a lost member.
 
 **Tests.** The two scripts. The simulation `overlapping-replacements` replaces members, erases disks and ends the copies in a random order, and checks each millisecond
-that the intact voters have lost no domain. With only the first fix, it failed on 3 of 30 seeds. Also `PlanningTest.SpareInTheDomainOfADepartingVoterWaitsForItsReplacement`.
+that the intact voters have lost no domain. It fails on 7 of 40 seeds without the first fix, on 3 of 30 without the second, and on none of 100 with both. Also `PlanningTest.SpareInTheDomainOfADepartingVoterWaitsForItsReplacement`.
