@@ -9,6 +9,7 @@ Found by models that tested the operator's tools independently. Each script is t
 | `sparse-files-overflow-size-totals` | 64-bit sums of apparent sizes wrapped around | They saturate |
 | `forced-rm-fails-for-missing-parent` | Every missing parent was an invalid argument, so that `--force` does not hide a forgotten `shoal:` | It is a missing path if the nearest existing ancestor is in a volume |
 | `shorter-policy-needs-every-set` | Every policy asked all sets to start the history | Only one that turns a window or the schedules on does. The catalog's creation time guards against its concurrent removal |
+| `closed-streams-fail-started-mount` | With closed standard streams, the pipe for the daemon's report got their numbers, and was replaced when the daemon detached | Every command first fills those descriptors |
 | `updatedb-crawls-snapshot-mount` | The package knew two mount types, and its `\b` also matched before `-snapshot` | Three types, matched as whole words |
 
 **Not fixed.** If the reply to an accepted change of the store is lost, and another command builds on it before the retry, the first command still reports the lost race.

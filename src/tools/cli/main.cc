@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -79,7 +80,16 @@ void parse_arguments(CLI::App& application, std::span<char*> arguments) {
   application.parse(unparsed_arguments);
 }
 
+// Otherwise a later file would get the number of a closed standard stream. Reads and writes still fail.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0)
+      ::open("/dev/null", descriptor == STDIN_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int run_application(int argument_count, char** arguments) {
+  reserve_standard_descriptors();
   spdlog::set_default_logger(spdlog::stderr_logger_mt("shoal"));
   CLI::App application("ShoalFS, a scale-out file system", "shoal");
   application.option_defaults()->always_capture_default();
