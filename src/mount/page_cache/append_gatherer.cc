@@ -47,14 +47,22 @@ bool is_blocked_submission(const KernelWrite& write) {
 
 void AppendGatherer::expect_continuation(const KernelWrite& write, std::uint64_t appended_end) {
   if (write.arrival.end == appended_end) return;
-  continuations_[{write.thread_id, write.arrival.end}] = {
-      write.arrival.sequence, appended_end,
-      appended_end == 0 ? read_write_call_count(write.thread_id) : std::nullopt};
+  continuations_[{write.thread_id, write.arrival.end}] = {write.arrival.sequence, appended_end,
+                                                          read_write_call_count(write.thread_id)};
 }
 
 void AppendGatherer::record_failure(const WriteArrival& arrival) {
   std::erase_if(continuations_,
                 [&](const auto& item) { return item.second.previous_sequence == arrival.sequence; });
+}
+
+std::multimap<pid_t, std::uint64_t> AppendGatherer::list_gathered_calls() const {
+  std::multimap<pid_t, std::uint64_t> calls;
+  for (const auto& [key, continuation] : continuations_) {
+    if (continuation.appended_end != 0 && continuation.write_call_count)
+      calls.emplace(key.first, *continuation.write_call_count);
+  }
+  return calls;
 }
 
 bool AppendGatherer::skip_appended_part(const KernelWrite& write) {
@@ -81,7 +89,9 @@ Task<bool> AppendGatherer::gather_content(KernelCaller& kernel, std::optional<Sy
   if (write.is_in_page_cache || !call) co_return false;
   if (continuation) {
     const std::optional<std::uint64_t> previous_count = continuation.mapped().write_call_count;
-    if (!previous_count || read_write_call_count(write.thread_id) <= previous_count) co_return false;
+    if (continuation.mapped().appended_end != 0 || !previous_count ||
+        read_write_call_count(write.thread_id) <= previous_count)
+      co_return false;
   }
 
   const auto result = std::make_shared<std::optional<Bytes>>();

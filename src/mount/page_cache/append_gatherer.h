@@ -21,12 +21,14 @@ class AppendGatherer {
   Task<bool> gather_content(KernelCaller& kernel, std::optional<SystemCall> call, KernelWrite& write);
   // The kernel ends a call at a WRITE that fails.
   void record_failure(const WriteArrival& arrival);
+  // Returns read_write_call_count, by thread id, for the appended calls that still have WRITEs.
+  [[nodiscard]] std::multimap<pid_t, std::uint64_t> list_gathered_calls() const;
 
  private:
   struct Continuation {
     std::uint64_t previous_sequence = 0;  // Of the call's latest WRITE.
     std::uint64_t appended_end = 0;       // In the kernel's offsets. 0 if the call was not gathered.
-    std::optional<std::uint64_t> write_call_count;  // Only if the call was not gathered.
+    std::optional<std::uint64_t> write_call_count;
   };
 
   void expect_continuation(const KernelWrite& write, std::uint64_t appended_end);

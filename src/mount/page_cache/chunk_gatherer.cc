@@ -67,6 +67,11 @@ std::size_t ChunkGatherer::remove_written_prefix(KernelWrite& write) {
   return length;
 }
 
+std::optional<std::pair<pid_t, std::uint64_t>> ChunkGatherer::find_gathered_call() const {
+  if (gathered_.content.empty()) return std::nullopt;
+  return std::pair(gathered_.thread_id, gathered_.write_call_count);
+}
+
 bool ChunkGatherer::may_need_gathering(const KernelWrite& write) {
   return !write.is_in_page_cache && write.arrival.end - write.arrival.offset >= kMinSplitRequestLength &&
          write.arrival.end % kChunkSize != 0 && write.arrival.end < kMaxFileSize;

@@ -30,6 +30,8 @@ class ChunkGatherer {
   static bool may_need_gathering(const KernelWrite& write);
   // For a WRITE of `call` that does not append.
   Task<> gather_content(KernelCaller& kernel, SystemCall call, KernelWrite& write);
+  // Returns the thread id and read_write_call_count of the call whose next WRITE has a written prefix.
+  [[nodiscard]] std::optional<std::pair<pid_t, std::uint64_t>> find_gathered_call() const;
 
  private:
   struct GatheredPart {

@@ -26,6 +26,13 @@ struct OpenInode {
   OpenInode(const KernelAccess& kernel, InodeId inode_id)
       : releases(kernel.loop), appends(kernel.loop), append_turn(kernel.loop, kernel.caller, inode_id) {}
 
+  // The calls that have written bytes which no WRITE has carried yet: read_write_call_count, by thread id.
+  [[nodiscard]] std::multimap<pid_t, std::uint64_t> list_gathered_calls() const {
+    std::multimap<pid_t, std::uint64_t> calls = append_gatherer.list_gathered_calls();
+    if (const auto call = chunk_gatherer.find_gathered_call()) calls.insert(*call);
+    return calls;
+  }
+
   // The mode, uid and gid that this mount saw last. They decide whether a write clears setuid and setgid.
   Attributes permissions;
   ReleaseBarrier releases;
