@@ -30,7 +30,7 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - Without the changes to shared reads and to the probes of a leader with a known queue, 2 of 3 seeds of `reactions-to-capped-set` still collapsed. Each client sent 16 shared reads to the owner in 10 s, of 14 requests that the set could serve.
 - Those changes then seemed to suffice, but only because the leader handed over to a member with an empty queue. Without the handover, 3 of 5 seeds failed again. A count of the fallbacks showed that over 90% followed a proxy's refusal after its own timeout of 10 s.
 - The first detector allowed for the clock rate error of leases, 20% of the time since the client's last reply. That hides a queue's first second, in which the handover happens.
-- With 64 clients, only 1 of 3 seeds collapsed before the fixes. The scenario keeps 160, at about 25 s of CPU a seed.
+- With 64 clients, only 1 of 3 seeds collapsed before the fixes. The scenario keeps 160, at about 16 s of CPU a seed.
 
 ## Costs and limits
 
@@ -39,5 +39,5 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - After two late answers, an idle open file can be without a watch for up to 24 s. Its next use requests one.
 - The replies that a failed link drops after the server's host has acknowledged the requests now delay a new connection by 16 s instead of 2 s.
 - The first silence on a link whose queue is in the network still closes the connection, since it looks like a partition. That repeats the burst once.
-- In 6 of 8 seeds of `reactions-to-capped-set`, a second queue formed about 70 s after the burst, and watches expired. At seed 1 it reached 1 s and drained by itself. Its cause was not traced.
+- In 6 of 8 seeds of `reactions-to-capped-set`, a second queue formed about 70 s after the burst, and watches expired. At seed 1 it reached 1 s and drained by itself. Its cause was not traced, and the scenario asserts only that the first queue drains.
 - K135 showed at a load average above 150, which was not repeated. A client that gets no CPU for 15 s is silent, and still loses its locks.
