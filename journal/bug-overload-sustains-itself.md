@@ -7,7 +7,7 @@
 |---|---|---|
 | `stress/overload-outlasts-burst`: 250 sessions at half a leader's capacity, and a burst of 8 s | No read was served for 60 s | All are served again 23 s after the burst's start, or 33 s with TCP's retransmissions |
 | `stress/open-files-keep-mount-overloaded`: 20,000 open files, and a pause of 5 s | No read was served for 66 s. The mount grew by 25 KiB a file | Reads continue while the watches return. It grows by about 1 KiB a file |
-| `stress/overload-is-reported-and-keeps-locks`: 40 lock holders behind a queue of 22 s | The burst had not ended after 150 s, all 40 locks were lost, and no status named an overload | `degraded` after 4 s. Locks were lost in 1 of 4 runs |
+| `stress/overload-is-reported-and-keeps-locks`: 40 lock holders behind a queue of 22 s | The burst had not ended after 150 s, all 40 locks were lost, and no status named an overload | `degraded` after 4 s, and no lock is lost |
 | `reactions-to-capped-set`, which now asserts the recovery of 160 clients at capacity 2 (W19) | Seed 1 ended with a queue of 21 s | At seeds 1 to 10 it holds under 0.5 s after 40 s |
 
 ## Causes and fixes
@@ -30,12 +30,13 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - Without the changes to shared reads and to the probes of a leader with a known queue, 2 of 3 seeds of `reactions-to-capped-set` still collapsed. Each client sent 16 shared reads to the owner in 10 s, of 14 requests that the set could serve.
 - Those changes then seemed to suffice, but only because the leader handed over to a member with an empty queue. Without the handover, 3 of 5 seeds failed again. A count of the fallbacks showed that over 90% followed a proxy's refusal after its own timeout of 10 s.
 - The first detector allowed for the clock rate error of leases, 20% of the time since the client's last reply. That hides a queue's first second, in which the handover happens.
+- Slowing the count of a holder's silence was not enough: 21 of 40 locks expired in 1 of 4 runs. The queue can empty for a moment and form again, and the seconds before each confirmation count in full. The timeout is therefore also doubled during an overload.
 - With 64 clients, only 1 of 3 seeds collapsed before the fixes. The scenario keeps 160, at about 16 s of CPU a seed.
 
 ## Costs and limits
 
 - A client's request without bulk content has 23 more bytes.
-- A dead client's locks last up to 2 minutes on an overloaded set. Locks and page leases still have one renewal for each file, and the terms of page and write leases do not slow down.
+- A dead client's locks last up to 4 minutes on an overloaded set. Locks and page leases still have one renewal for each file, and the terms of page and write leases do not slow down.
 - After two late answers, an idle open file can be without a watch for up to 24 s. Its next use requests one.
 - The replies that a failed link drops after the server's host has acknowledged the requests now delay a new connection by 16 s instead of 2 s.
 - The first silence on a link whose queue is in the network still closes the connection, since it looks like a partition. That repeats the burst once.

@@ -14,6 +14,8 @@ constexpr Duration kScanPeriod = 1s;
 constexpr Duration kMaxCountedInterval = 2 * kScanPeriod;
 // A dead client's locks must expire even if the overload never ends.
 constexpr int kOverloadedTimeDivisor = 8;
+// The seconds before each overload is confirmed have counted in full.
+constexpr Duration kOverloadedLockTimeout = 2 * kFileLockTimeout;
 // Longer than the period of renewals, so that nothing is logged about a live holder.
 constexpr Duration kOverdueAge = kFileLockTimeout / 4;
 constexpr std::size_t kBatchKeyCount = 256;
@@ -72,10 +74,11 @@ Task<> LockExpirer::scan_records() {
     pb::SetCommand silences;
     pb::SetCommand expiry;
     std::size_t key_count = 0;
+    const Duration lock_timeout = overload_.is_overloaded() ? kOverloadedLockTimeout : kFileLockTimeout;
     const auto visit_record = [&](std::string_view key, std::string_view value) {
       const auto record = parse_record<pb::HeldFileLocks>(value);
       const Duration silence = observe_record(key, record, scan);
-      if (silence >= (record.locks().empty() ? kRetryRetention : kFileLockTimeout)) {
+      if (silence >= (record.locks().empty() ? kRetryRetention : lock_timeout)) {
         expiry.mutable_expire_file_locks()->add_keys(std::string(key));
         expiry.mutable_expire_file_locks()->set_deadline(context_.state.get_clock());
       } else if (!record.locks().empty() && silence > record.silence_ms() * 1ms &&
