@@ -29,19 +29,22 @@ export PATH=$PREFIX/usr/sbin:$PREFIX/usr/bin:$PREFIX/rclone/bin:$PATH
 for check; do
   case $check in
     samba)
-      test_name=samba-loses-upload
+      test_names=(samba-loses-upload samba-listing-omits-names-during-outage)
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
-      test_name=s3-loses-upload
+      test_names=(s3-loses-upload s3-listing-omits-keys-during-outage s3-gateway-hides-change-of-mount
+        refused-s3-upload-deletes-protected-file)
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
       ;;
     alerts)
-      test_name=alerts-miss-faults
+      test_names=(alerts-miss-faults)
       extract_package prometheus
       ;;
     *) exit_with_error "unknown check: $check. Expected samba, s3 or alerts" ;;
   esac
-  echo "Running $test_name"
-  "$REPOSITORY_ROOT/tests/faults/run.py" "integrations/$test_name"
+  for test_name in "${test_names[@]}"; do
+    echo "Running $test_name"
+    "$REPOSITORY_ROOT/tests/faults/run.py" "integrations/$test_name"
+  done
 done

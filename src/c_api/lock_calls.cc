@@ -38,9 +38,12 @@ Status change_lock(shoal_file& handle, int type, pb::FileLock lock, int timeout_
       co_return synced ? released : synced;
     }
     SHOAL_CO_TRY(synced);
-    co_return co_await acquire_handle_lock(locks, lock, std::move(has_timed_out), deadline);
+    const Status acquired = co_await acquire_handle_lock(locks, lock, std::move(has_timed_out), deadline);
+    // The timeout can have passed without any reply, and only a reply shows a conflict.
+    if (acquired.code() == ErrorCode::kInterrupted) co_return co_await locks.try_lock(lock);
+    co_return acquired;
   });
-  if (status.code() != ErrorCode::kWouldBlock && status.code() != ErrorCode::kInterrupted) return status;
+  if (status.code() != ErrorCode::kWouldBlock) return status;
   return make_error(ErrorCode::kWouldBlock, "another owner holds a conflicting lock: timeout_ms={}",
                     timeout_ms);
 }
