@@ -20,6 +20,8 @@ struct RepairRequest {
   std::uint64_t recovery_version = 0;
   pb::Recovery recovery;
   std::function<void(std::string)> report_progress;
+  std::string scan_state{};  // The last one that this phase has saved, or empty.
+  std::function<Task<Status>(std::string)> save_scan_state{};
 };
 
 // Runs request.recovery.phase on a volume whose sets are all fenced. It may be cancelled and repeated at any

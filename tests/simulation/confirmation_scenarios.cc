@@ -1,8 +1,10 @@
 // Confirmations of disks that were restored from a snapshot, and the recoveries that they start.
+#include "protocol/inode_number.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
 #include "simulation/test_bed.h"
+#include "state/namespace/keys.h"
 
 namespace shoal::simulation {
 namespace {
@@ -180,6 +182,56 @@ void run_dropped_move(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// Each configuration leader fails before it can finish one scan.
+void run_recovery_beside_failovers(Simulation& simulation) {
+  constexpr int kPageCountPerLeader = 3;
+  ConfirmationTestBed bed(simulation);
+  const Location large_file = bed.create_file(1);
+  bed.write_large_file(large_file, 'o');
+  const Location source = bed.create_file(1);
+  const InodeId directory_id = bed.create_directory(kRestoredSetId);
+  for (int index = 0; index < 10'000; ++index)
+    bed.expect_success(bed.get_client().create({directory_id, fmt::to_string(index)}, {}), "a creation");
+  const Location destination{bed.create_directory(kRestoredSetId), "file"};
+  const InodeId unnamed_id =
+      expect_value(simulation.run_task(bed.get_client().lookup(source)), "lookup").inode_id;
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  bed.write_large_file(large_file, 'n');
+  bed.expect_success(bed.get_client().rename(source, destination), "a rename");
+  simulation.run_for(10s);
+  {
+    int page_count = 0;
+    const SetTraffic traffic(simulation, [&page_count](const SetPacket& packet) -> Duration {
+      const Table table = get_table(packet.request.scan_records().begin());
+      if (!packet.is_request(pb::SetRequest::kScanRecords) || table == Table::kIntent ||
+          table == Table::kWidening)
+        return 0s;
+      page_count += static_cast<int>(packet.request.set_id() == 1);
+      return 1100ms;
+    });
+    bed.confirm_snapshots();
+    int failover_count = 0;
+    for (; simulation.run_until([&] { return page_count >= kPageCountPerLeader; }, 30s); page_count = 0) {
+      expect_true(++failover_count < 100, "the recovery does not advance");
+      for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+      bed.cluster.start_all_nodes();
+    }
+    expect_true(failover_count >= 10, "the scans were too short: failover_count={}", failover_count);
+  }
+  bed.expect_recovery();
+  Client& client = bed.connect_client().client;
+  const std::unique_ptr<OpenFile> file = bed.open_file(client, large_file);
+  expect_code(simulation.run_task(file->read(0, kLargeFileSize)), ErrorCode::kIo, "a read of mixed content");
+  bed.expect_success(client.unlink(large_file), "removing the suspect file");
+  const InodeId found_id =
+      expect_value(simulation.run_task(client.lookup({kRootInodeId, "lost+found"})), "lookup").inode_id;
+  bed.expect_success(client.lookup({found_id, fmt::to_string(encode_inode_number(unnamed_id))}),
+                     "a lookup of the unnamed file");
+  simulation.run_for(1min);
+  bed.cluster.expect_clean_fsck();
+}
+
 const DirectedScenarios kScenarios{
     {"confirmation-drops-intent", run_dropped_transaction<false>},
     {"confirmation-drops-decision", run_dropped_transaction<true>},
@@ -188,7 +240,8 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-incoming-move", run_dropped_move<1, true>},
     {"confirmation-drops-incoming-handoff", run_dropped_move<1, false>},
     {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
-    {"restore-after-dropped-intent", run_restore_after_dropped_intent}};
+    {"restore-after-dropped-intent", run_restore_after_dropped_intent},
+    {"recovery-beside-failovers", run_recovery_beside_failovers}};
 
 }  // namespace
 }  // namespace shoal::simulation

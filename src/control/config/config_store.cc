@@ -14,6 +14,8 @@ constexpr std::string_view kHighWaterMarksKey = "high-water-marks";
 constexpr std::uint32_t kHighWaterMarksFormatVersion = 1;
 constexpr std::string_view kDryRunPlansKey = "dry-run-plans";
 constexpr std::uint32_t kDryRunPlansFormatVersion = 1;
+constexpr std::string_view kRecoveryCheckpointKey = "recovery-checkpoint";
+constexpr std::uint32_t kRecoveryCheckpointFormatVersion = 1;
 
 }  // namespace
 
@@ -50,6 +52,12 @@ Task<Status> ConfigStore::commit_dry_run_plan(pb::DryRunPlan plan) {
   return propose_command(std::move(command));
 }
 
+Task<Status> ConfigStore::commit_recovery_checkpoint(pb::RecoveryCheckpoint checkpoint) {
+  pb::ConfigCommand command;
+  *command.mutable_recovery_checkpoint() = std::move(checkpoint);
+  return propose_command(std::move(command));
+}
+
 Task<Status> ConfigStore::propose_command(pb::ConfigCommand command) {
   SHOAL_CO_ASSIGN(const std::any result,
                   co_await log_.propose(Bytes(command.SerializeAsString()), {}, Urgency::kImmediate));
@@ -60,6 +68,7 @@ void ConfigStore::load_state() {
   configuration_ = {};
   high_water_marks_.clear();
   dry_run_plans_.Clear();
+  recovery_checkpoint_ = {};
   const Status status = read_records();
   // A failed read has stopped the replica.
   SHOAL_CHECK(status || store_.has_failed(), "cannot load the configuration store: {}",
@@ -77,6 +86,9 @@ Status ConfigStore::read_records() {
     SHOAL_TRY(decode_record(*record, kHighWaterMarksFormatVersion, marks));
     for (const pb::HighWaterMark& mark : marks.marks()) high_water_marks_[mark.member_id()] = mark;
   }
+  SHOAL_ASSIGN(const std::optional<std::string> checkpoint, store_.get(kRecoveryCheckpointKey));
+  if (checkpoint)
+    SHOAL_TRY(decode_record(*checkpoint, kRecoveryCheckpointFormatVersion, recovery_checkpoint_));
   SHOAL_ASSIGN(const std::optional<std::string> plans, store_.get(kDryRunPlansKey));
   return plans ? decode_record(*plans, kDryRunPlansFormatVersion, dry_run_plans_) : Status();
 }
@@ -91,6 +103,8 @@ std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::u
   if (decoded->has_change()) return apply_change(decoded->change());
   if (decoded->has_dry_run_plan()) {
     apply_dry_run_plan(decoded->dry_run_plan());
+  } else if (decoded->has_recovery_checkpoint()) {
+    apply_recovery_checkpoint(decoded->recovery_checkpoint());
   } else {
     apply_high_water_marks(decoded->high_water_marks());
   }
@@ -100,8 +114,24 @@ std::any ConfigStore::apply_command(const Bytes& command, std::span<const std::u
 Status ConfigStore::apply_change(const pb::ConfigurationChange& change) {
   SHOAL_TRY(configuration_.apply_change(change));
   store_.put(kConfigurationKey, configuration_.encode());
+  if (recovery_checkpoint_.incarnation_version() != 0 && !is_current(recovery_checkpoint_)) {
+    recovery_checkpoint_ = {};
+    store_.remove(kRecoveryCheckpointKey);
+  }
   callbacks_.on_change(change);
   return {};
+}
+
+bool ConfigStore::is_current(const pb::RecoveryCheckpoint& checkpoint) const {
+  const pb::VolumeRecord& volume = configuration_.get_volume();
+  return volume.has_recovery() && volume.incarnation().version() == checkpoint.incarnation_version() &&
+         volume.recovery().phase() == checkpoint.phase();
+}
+
+void ConfigStore::apply_recovery_checkpoint(const pb::RecoveryCheckpoint& checkpoint) {
+  if (!is_current(checkpoint)) return;
+  recovery_checkpoint_ = checkpoint;
+  store_.put(kRecoveryCheckpointKey, encode_record(checkpoint, kRecoveryCheckpointFormatVersion));
 }
 
 void ConfigStore::apply_dry_run_plan(const pb::DryRunPlan& plan) {

@@ -28,6 +28,8 @@ class ConfigStore final : public StateMachine {
   [[nodiscard]] const Configuration& get_configuration() const { return configuration_; }
   [[nodiscard]] const pb::HighWaterMark* find_high_water_mark(std::uint64_t member_id) const;
   [[nodiscard]] const pb::DryRunPlanList& get_dry_run_plans() const { return dry_run_plans_; }
+  // Of the running recovery's phase. Empty if none was saved.
+  [[nodiscard]] const std::string& get_scan_state() const { return recovery_checkpoint_.scan_state(); }
   RollbackDetector& get_rollback_detector() { return rollback_detector_; }
 
   // Commits the planned change, unless it is empty, by a compare-and-swap on the version. If another change
@@ -37,6 +39,8 @@ class ConfigStore final : public StateMachine {
   Task<Status> commit_high_water_marks(pb::HighWaterMarkList marks);
   // Replaces the plan of the same operation, and drops those of other versions.
   Task<Status> commit_dry_run_plan(pb::DryRunPlan plan);
+  // Replaces the checkpoint, unless its phase has ended.
+  Task<Status> commit_recovery_checkpoint(pb::RecoveryCheckpoint checkpoint);
 
   void load_state() override;
   bool prepare_command(const Bytes& command) override;
@@ -53,6 +57,8 @@ class ConfigStore final : public StateMachine {
   Status apply_change(const pb::ConfigurationChange& change);
   void apply_high_water_marks(const pb::HighWaterMarkList& marks);
   void apply_dry_run_plan(const pb::DryRunPlan& plan);
+  void apply_recovery_checkpoint(const pb::RecoveryCheckpoint& checkpoint);
+  [[nodiscard]] bool is_current(const pb::RecoveryCheckpoint& checkpoint) const;
 
   Store& store_;
   ReplicatedLog& log_;
@@ -60,6 +66,7 @@ class ConfigStore final : public StateMachine {
   Configuration configuration_;
   RollbackDetector rollback_detector_;
   pb::DryRunPlanList dry_run_plans_;
+  pb::RecoveryCheckpoint recovery_checkpoint_;
   std::map<std::uint64_t, pb::HighWaterMark> high_water_marks_;  // By member id.
 };
 

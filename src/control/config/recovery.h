@@ -7,7 +7,7 @@
 // 3. The RepairFunction marks the files that may have lost data, and then repairs the names.
 // 4. Every set ends its fence, once the leases of the previous incarnation have expired.
 //
-// The store records the phase, and each phase can be repeated, so the next configuration leader continues.
+// The store records the phase and the progress of its scans, so the next configuration leader continues.
 // A further revival starts again from step 1. server/service/recovery_fence.h has the sets' part.
 #pragma once
 
@@ -43,6 +43,8 @@ class RecoveryRunner {
   [[nodiscard]] SetId find_missing_set() const;
   // Calls every set. Returns the time for which a client may answer calls from its caches.
   Task<Result<Duration>> send_incarnation(pb::SetIncarnation order);
+  // Runs request.recovery.phase from its checkpoint.
+  Task<Result<std::uint64_t>> run_phase(RepairRequest request);
   Task<Status> finish_phase(pb::Recovery::Phase finished_phase);
 
   Transport& transport_;

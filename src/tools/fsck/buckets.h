@@ -7,6 +7,7 @@
 #include <initializer_list>
 #include <vector>
 
+#include "proto/scan_state.pb.h"
 #include "tools/fsck/record_decoder.h"
 
 namespace shoal::fsck {
@@ -21,14 +22,18 @@ class Buckets {
   // Adds `weight` times the hash of `fact`.
   void add_fact(std::size_t index, std::int64_t weight, std::initializer_list<std::uint64_t> fact);
   void mark_suspect(std::size_t index) { buckets_[index].is_marked = true; }
+  void clear_bucket(std::size_t index) { buckets_[index] = {}; }
+
+  [[nodiscard]] pb::BucketList export_buckets() const;
+  void import_buckets(const pb::BucketList& list);
 
   [[nodiscard]] bool is_suspect(std::size_t index) const {
     return buckets_[index].sum != 0 || buckets_[index].is_marked;
   }
-  // Returns consecutive index ranges that cover the suspect buckets, each with about `max_fact_count`
-  // facts in suspect buckets at most. An object has at least one fact.
+  // Returns consecutive index ranges that cover the suspect buckets in [begin, end), each with about
+  // `max_fact_count` facts in suspect buckets at most. An object has at least one fact.
   [[nodiscard]] std::vector<std::pair<std::size_t, std::size_t>> group_suspects(
-      std::size_t max_fact_count) const;
+      std::size_t begin, std::size_t end, std::size_t max_fact_count) const;
 
  private:
   struct Bucket {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "tools/fsck/ancestor_check.h"
-#include "tools/fsck/volume_reader.h"
+#include "tools/fsck/scan_checkpoint.h"
 
 namespace shoal::fsck {
 namespace {
@@ -145,7 +145,13 @@ void check_id_counters(const std::map<SetId, std::uint64_t>& max_counters,
 
 Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report) {
   Buckets buckets(options.bucket_count);
-  buckets.add_fact(buckets.find_index(kRootInodeId), 1, {kRoot});
+  const pb::ScanState& state = options.checkpoint->get_state();
+  if (!state.has_buckets()) buckets.add_fact(buckets.find_index(kRootInodeId), 1, {kRoot});
+  buckets.import_buckets(state.buckets());
+  report.cyclic_directory_ids.insert(state.cyclic_directory_ids().begin(),
+                                     state.cyclic_directory_ids().end());
+  options.count_records(state.record_count());
+  if (state.has_object_scan()) co_return buckets;
   AncestorCheck ancestor_check(router, options.max_tracked_object_count, report);
   std::map<SetId, std::uint64_t> max_counters;
   const auto check_page = [&](SetId set_id, const RecordPage& page) -> Task<Status> {
@@ -164,11 +170,22 @@ Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& optio
     co_return co_await checker.check_requirements(router);
   };
   ++report.scan_count;
-  SHOAL_CO_TRY(co_await scan_volume(router, options.page_size, check_page));
+  const auto export_state = [&](pb::ScanState& output) {
+    export_checksum_pass(buckets, report, output);
+    return true;
+  };
+  SHOAL_CO_TRY(co_await options.checkpoint->scan_volume(router, options.page_size, check_page, kScannedTables,
+                                                        export_state));
   SHOAL_CO_ASSIGN(const SetDescriptions descriptions, co_await describe_sets(router));
   report.set_count = descriptions.size();
   check_id_counters(max_counters, descriptions, report);
   co_return buckets;
+}
+
+void export_checksum_pass(const Buckets& buckets, const FsckReport& report, pb::ScanState& state) {
+  *state.mutable_buckets() = buckets.export_buckets();
+  state.mutable_cyclic_directory_ids()->Assign(report.cyclic_directory_ids.begin(),
+                                               report.cyclic_directory_ids.end());
 }
 
 }  // namespace shoal::fsck

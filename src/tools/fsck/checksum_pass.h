@@ -8,6 +8,8 @@
 
 namespace shoal::fsck {
 
+// Requires options.checkpoint, from whose state it continues.
 Task<Result<Buckets>> run_checksum_pass(Router& router, const FsckOptions& options, FsckReport& report);
+void export_checksum_pass(const Buckets& buckets, const FsckReport& report, pb::ScanState& state);
 
 }  // namespace shoal::fsck

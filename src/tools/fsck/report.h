@@ -16,6 +16,9 @@
 namespace shoal {
 
 struct Fault;
+namespace fsck {
+class ScanCheckpoint;
+}  // namespace fsck
 
 struct FsckOptions {
   bool scrub = false;                 // Every replica also verifies the checksums of its file data.
@@ -35,6 +38,7 @@ struct FsckOptions {
   bool is_fenced = false;
   // For a repair: the Widening records and the wide entries of these directories are ignored.
   std::set<std::uint64_t> widening_directory_ids{};
+  fsck::ScanCheckpoint* checkpoint = nullptr;  // Only with is_fenced.
   // Called with the number of records in each page of a scan.
   std::function<void(std::size_t)> count_records = [](std::size_t /*record_count*/) {};
 };

@@ -27,18 +27,19 @@ Task<Result<pb::SetResponse>> call_set(Router& router, SetId set_id, pb::SetRequ
 }
 
 Task<Status> scan_set(Router& router, SetId set_id, std::uint32_t page_size, const PageHandler& handle_page,
-                      std::span<const Table> tables) {
-  for (const Table table : tables) {
+                      std::span<const Table> tables, std::string& next_key, MonotonicTime deadline) {
+  while (!next_key.empty() && router.get_loop().now() < deadline) {
+    const Table table = get_table(next_key);
     pb::SetRequest request;
     pb::ScanRecords& scan = *request.mutable_scan_records();
-    scan.set_begin(make_key(table));
+    scan.set_begin(next_key);
     scan.set_end(get_prefix_end(make_key(table)));
     scan.set_limit(page_size);
-    while (!scan.begin().empty()) {
-      SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await call_set(router, set_id, request));
-      SHOAL_CO_TRY(co_await handle_page(set_id, response.records()));
-      scan.set_begin(response.next_key());
-    }
+    SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await call_set(router, set_id, std::move(request)));
+    SHOAL_CO_TRY(co_await handle_page(set_id, response.records()));
+    next_key = response.next_key();
+    if (next_key.empty() && table != tables.back())
+      next_key = make_key(*std::next(std::ranges::find(tables, table)));
   }
   co_return {};
 }
@@ -89,13 +90,23 @@ SlotSet get_revived_slots(const SetDescriptions& descriptions) {
 
 Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
                          std::span<const Table> tables) {
+  ScanCursors next_keys;
+  co_return to_status(co_await continue_scan(router, page_size, std::move(handle_page), tables, next_keys,
+                                             MonotonicTime::max()));
+}
+
+Task<Result<bool>> continue_scan(Router& router, std::uint32_t page_size, PageHandler handle_page,
+                                 std::span<const Table> tables, ScanCursors& next_keys,
+                                 MonotonicTime deadline) {
+  const std::vector<SetId> set_ids = list_sets(router.get_layout());
   std::vector<Task<Status>> scans;
-  for (const SetId set_id : list_sets(router.get_layout())) {
-    scans.push_back(scan_set(router, set_id, page_size, handle_page, tables));
+  for (const SetId set_id : set_ids) {
+    std::string& next_key = next_keys.try_emplace(set_id, make_key(tables.front())).first->second;
+    scans.push_back(scan_set(router, set_id, page_size, handle_page, tables, next_key, deadline));
   }
   const auto statuses = co_await await_all(router.get_loop(), std::move(scans), kMaxConcurrentSetCount);
   for (const Status& status : statuses) SHOAL_CO_TRY(status);
-  co_return {};
+  co_return std::ranges::all_of(set_ids, [&next_keys](SetId set_id) { return next_keys.at(set_id).empty(); });
 }
 
 Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,

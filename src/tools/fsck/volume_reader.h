@@ -12,6 +12,7 @@ namespace shoal::fsck {
 
 using SetDescriptions = std::map<SetId, pb::SetDescription>;
 using RecordPage = google::protobuf::RepeatedPtrField<pb::Record>;
+using ScanCursors = std::map<SetId, std::string>;  // As ScanState.next_keys.
 // Called concurrently for different sets.
 using PageHandler = std::function<Task<Status>(SetId, const RecordPage&)>;
 
@@ -31,6 +32,11 @@ constexpr std::array kScannedTables = {
 
 Task<Status> scan_volume(Router& router, std::uint32_t page_size, PageHandler handle_page,
                          std::span<const Table> tables = kScannedTables);
+
+// Starts no page after `deadline`. Returns true if the scan has ended.
+Task<Result<bool>> continue_scan(Router& router, std::uint32_t page_size, PageHandler handle_page,
+                                 std::span<const Table> tables, ScanCursors& next_keys,
+                                 MonotonicTime deadline);
 
 // Returns the first page of the keys in [begin, end) that the owner of `slot` has.
 Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end);

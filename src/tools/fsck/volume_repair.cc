@@ -3,6 +3,7 @@
 #include "tools/fsck/name_repair.h"
 #include "tools/fsck/namespace_check.h"
 #include "tools/fsck/ownership_check.h"
+#include "tools/fsck/scan_checkpoint.h"
 #include "tools/fsck/suspect_marking.h"
 
 namespace shoal::fsck {
@@ -86,6 +87,8 @@ Task<Result<std::uint64_t>> repair_volume(RepairRequest request) {
   router_options.recovery_version = request.recovery_version;
   if (request.recovery.phase() == pb::Recovery::MARKING_FILES)
     co_return co_await mark_files(request, router_options, options);
+  ScanCheckpoint checkpoint(request);
+  options.checkpoint = &checkpoint;
   SHOAL_CO_TRY(co_await repair_names(request, router_options, options));
   co_return std::uint64_t{0};
 }
