@@ -170,6 +170,7 @@ find that out from the other. If either step is refused, the client starts again
 | Unlink of an inode on another set | link count | entry | 2; 1 in parallel |
 | `rmdir` | entry | directory inode | 2; 1 in parallel; 4 if wide |
 | Directory to another parent | both entries, its parent id, and a shared lock on each ancestor of the destination | | 4 and more |
+| Removal by a purge | a shared lock on each ancestor's name, and the link count, which then blocks every change of the file | entry | 2 to 4 |
 
 A rename updates its inode's change time itself if both are on one set, or if the inode is a file in the source's slot that the client has just created, or has looked up for a parallel commit.
 Otherwise another request does so, after the commit.
