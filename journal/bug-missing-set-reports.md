@@ -4,9 +4,9 @@ Found by a model that tested recoveries independently. The simulator had shown t
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A set failed during the scan, and calls waited 85 s instead of 25 s | Only the orders between the scans noticed a silent set | Open. A task that pings all sets beside the scans, and repeats the order while one is missing, passed the test, but is not merged | `set-lost-during-scan-is-named-late`, expected to fail |
+| A set failed during the scan, and calls waited 85 s instead of 25 s | Only the orders between the scans noticed a silent set | A task pings all sets beside the scans, and repeats the order while one is missing | `set-lost-during-scan-is-named-late` |
 | Calls failed with "start or revive it" after that set had returned | A leader repeats the id of its last order, which is up to 5 s old, or older without the store | A client fails only if its own ping of that set fails | `returned-set-is-reported-missing` |
 
 A faster order after the set's return would only shorten the window, and would not cover an outage of the store. Ending the scan at the first silence would lose its progress.
 
-**Costs.** A call fails up to 2 s later while a set is missing.
+**Costs.** One ping of each set every second during a recovery. A call fails up to 2 s later while a set is missing.

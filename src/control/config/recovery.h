@@ -41,6 +41,10 @@ class RecoveryRunner {
   Task<Status> run_attempt();
   // Returns SetIncarnation.missing_set_id.
   [[nodiscard]] SetId find_missing_set() const;
+  // Runs beside the scans, whose own requests wait longer. Repeats `order` while a set is silent.
+  Task<> report_missing_sets(pb::SetIncarnation order);
+  // Updates silent_since_. Returns the greatest cache lifetime of the replies.
+  Task<Result<Duration>> call_sets(pb::SetRequest request);
   // Calls every set. Returns the time for which a client may answer calls from its caches.
   Task<Result<Duration>> send_incarnation(pb::SetIncarnation order);
   // Runs request.recovery.phase from its checkpoint.
@@ -53,7 +57,7 @@ class RecoveryRunner {
   RepairFunction repair_volume_;
   pb::VolumeIncarnation incarnation_;  // Of the recovery that task_ runs.
   std::string step_ = "starting";
-  std::map<SetId, MonotonicTime> silent_since_;  // The sets for which the last SetIncarnation timed out.
+  std::map<SetId, MonotonicTime> silent_since_;  // The sets for which the last call_sets timed out.
   std::string last_failure_;
   TaskScope task_;
 };
