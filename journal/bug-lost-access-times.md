@@ -18,6 +18,6 @@ Found by models that tested the purge independently. An update was treated as a 
 would change the snapshot. So from command version 4 the inode keeps its former times, each with the epoch at which it ended, while a snapshot needs them. `SnapshotView` applies them.
 An entry takes about 17 bytes, and an inode gains at most one a day.
 
-**Costs.** A client reads files with expired access times no faster than their sets commit. An exit during an outage can take the request timeout. A killed client still loses the updates in flight.
+**Costs.** A client reads files with expired access times no faster than their sets commit. An exit during an outage can take the request timeout. A mount did so too at first, beyond its promised 30 s, as a model that tested the fix found (`access-time-delays-exit-of-mount`). The wait is now a step of its shutdown. A killed client still loses the updates in flight.
 
 **Tests.** The scripts above, `read-changes-access-time-of-snapshot`, and the simulator's `disconnect-during-stalled-update`.

@@ -18,4 +18,7 @@ Refusing only the caller's next request would leave `O_PATH` and `/proc/self/fd`
 **Cost on older kernels.** For a name that the kernel has cached, a squashed caller can learn that it exists: `open` with `O_PATH` succeeds, and `mkdir` gives `EEXIST`. It can enter a file system that is mounted on that name.
 After such a lookup, that user's `fstat` of an earlier descriptor of the file gives `EACCES`. A revalidation that times out still unhashes a file's dentry there.
 
+A model that tested the fix independently showed that `statx` with `AT_STATX_DONT_SYNC` gives the size and owner too (`squashed-root-finds-private-name`, expected to fail on those kernels).
+Release 0.4.0 refused both. The fix stays, because there any refused `stat` by root detached other users' mounts. Refusing those two calls would need a new inspection of callers.
+
 **Tests.** `refused-lookup-gives-eintr-for-good`, and on Linux 6.12 and 6.18 `refused-lookup-unhashes-open-files` and `squashed-root-uses-cached-name`.

@@ -17,7 +17,7 @@ from .files import read_file, write_file
 
 FIRST_SEED, LAST_SEED = map(int, os.environ.get("SEEDS", "1..40").split(".."))
 STEP_COUNT = 24
-MAX_CALL_SECONDS = 15
+MAX_CALL_SECONDS = 5
 MAX_RUN_SECONDS = 150
 MAX_LIVE_CALLER_COUNT = 3
 
