@@ -1,21 +1,17 @@
-# `refused-s3-upload-deletes-protected-file` (open)
+# `refused-s3-upload-deletes-protected-file`, `interrupted-s3-upload-deletes-object` and K20 (open)
 
-Found by a model that tested release 0.4.0 independently. An S3 upload that is refused because the file is write-protected deletes that file.
+The first was found by a model that tested release 0.4.0 independently: an S3 upload to a file with the mode 0444 fails, and the file no longer exists. In the second, an
+upload whose client is killed destroys the key's earlier object.
 
-**Promise:** docs/gateways.md admits only that "An interrupted upload destroys the key's earlier object". Here nothing is interrupted, no byte is written, and the client
-gets an error.
+**Cause.** In rclone 1.73, `PutObject` (cmd/serve/s3/backend.go) writes to the key itself, and calls `Remove` on it after any error of the copy or the close, also if it
+never opened the file. No option guards that call. `DeleteObject` makes the same call, so permissions that refuse one refuse both.
 
-**Trigger:** a bucket holds a result with the mode 0444, as pipelines leave their outputs. A client uploads 3 MiB to that key. The gateway's open gives EACCES, the client
-exits with 1, and the earlier file no longer exists. With --control, the file has the mode 0644, and the upload replaces it.
+| Attempt | Result |
+|---|---|
+| `--immutable` on the server | The protected file is still deleted |
+| `--vfs-cache-mode writes --vfs-write-back 0s`, which saves through a temporary name at the close | The first script passes, but only because the protected file is replaced. An interrupted upload still destroys the earlier object. Not adopted |
 
-**Cause, from reading:** after any failed write, `rclone serve s3` removes the key, also if it never opened the file. Removal needs only write permission on the
-directory. The recipe in docs/gateways.md writes in place.
+**Next step.** In the source of rclone 1.76, `PutObject` writes to a temporary name and renames it. The newest build available for testing was 1.73.3. Once 1.76 can be
+tested, require it and delete the markers. `Gateway.start_partial_upload` must then wait for the temporary name.
 
-**Proposed fix:** state it in docs/gateways.md, and advise sticky bucket directories with files of another owner, --read-only, or --immutable on clients. A gateway that
-uploads to a temporary name would remove the cause.
-
-**Same mistake:** any other error of the open or of a write, such as EDQUOT (from reasoning).
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+Both scripts are expected to fail.

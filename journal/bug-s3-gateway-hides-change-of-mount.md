@@ -1,20 +1,17 @@
-# `s3-gateway-hides-change-of-mount` (open)
+# `s3-gateway-hides-change-of-mount`
 
-Found by a model that tested release 0.4.0 independently. After a mount rewrites an uploaded object, the S3 gateway keeps giving the upload's time, so a copy stays stale.
+Found by a model that tested release 0.4.0 independently. After a mount rewrote an uploaded object without changing its size, `rclone copy` from the gateway exited with 0
+and kept the old content.
 
-**Promise:** docs/gateways.md gives the options with which the gateway shows "the changes of other mounts", and names the modification time as the one item of metadata
-that is stored.
+**Cause.** In rclone 1.73, `PutObject` (cmd/serve/s3/backend.go) keeps an upload's headers in memory by key. `HeadObject` and `GetObject` copy them over the file's own
+time unconditionally, so no option of the server helps.
 
-**Trigger:** a client uploads sheet.csv through the documented gateway. A job corrects one character through a mount. `rclone copy` from the gateway then exits with 0,
-transfers nothing, and keeps the old content, until the gateway restarts. With --control, the first version is written through a mount too.
+**Fix, for the documented client.** Its configuration has `global.checksum = true`, so it compares ETags, which the gateway computes from the current content.
 
-**Cause, from reading:** `rclone serve s3` keeps each upload's headers in memory by key, with X-Amz-Meta-Mtime, and returns them for HEAD and GET whatever the file's time
-is. The recipe in docs/gateways.md neither avoids nor mentions that, and tests/faults/integrations/gateway.py always downloads to a new file.
+**Rejected.** `--use-server-modtime` relies on `Last-Modified`, which `HEAD` takes from the same stored headers (from reading).
 
-**Proposed fix:** document it, and give the client --checksum or --use-server-modtime (the latter copied the new content).
+**Cost.** The client reads each local file whose size matches. The setting applies to the whole command that uses the remote.
 
-**Same mistake:** a key that a mount removes and creates again inherits the headers too (from reasoning).
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Still open: `s3-gateway-reports-time-of-upload`.** The reported time is still wrong, and misleads other clients that compare it. In the source of rclone 1.76, `getMeta`
+drops the headers once the file's size or time differs. The newest build available for testing was 1.73.3. A proxy that sends reads to a second gateway process would also
+avoid the stored headers, but would hide all user metadata; it was not tried.

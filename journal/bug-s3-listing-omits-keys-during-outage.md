@@ -1,21 +1,19 @@
-# `s3-listing-omits-keys-during-outage` (open)
+# `s3-listing-omits-keys-during-outage`
 
-Found by a model that tested release 0.4.0 independently. While a set is down, the S3 gateway answers a listing with success and without that set's keys.
+Found by a model that tested release 0.4.0 independently. While a set was down for longer than `request_timeout`, the S3 gateway answered a listing with success and
+without that set's keys. `rclone sync` exited with 0 and deleted the client's copies, which were then the only readable ones.
 
-**Promise:** an outage only delays calls or fails them, and every lookup sees acknowledged files.
+**Cause.** `Fs.List` of rclone's local backend logs an entry whose `lstat` fails and skips it. The error only counts towards the exit code of the process, which a server
+never reports. No option changes that, also in the source that follows rclone 1.76.
 
-**Trigger:** two members of set 2 are down for longer than request_timeout, which is 2 s here. With the default of 5 min, which was not tried, a client may time out
-first. `rclone sync` from the documented gateway exits with 0, and deletes the client's copies of the omitted keys, which are then the only readable ones. With --control,
-one member is down, and the set keeps its majority.
+**Fix.** As for [Samba](bug-samba-listing-omits-names-during-outage.md), the gateway's mount has `request_timeout = "520w"`. With the set restarted after 15 s, the
+waiting sync succeeded and deleted nothing. With the mount killed instead, it failed and deleted nothing.
 
-**Cause, from reading:** the local backend of `rclone serve s3` logs an entry whose lstat fails, here with ETIMEDOUT, and skips it. The gateway then returns the remaining
-entries with status 200. The recipe in docs/gateways.md does not mention that.
+**Cost.** Requests that have to list an affected directory wait for the whole outage, also those for its other keys: rclone lists a directory to look up a name.
 
-**Proposed fix:** document it, and give the gateway's mount a client.toml whose request_timeout exceeds the clients' timeout, so that they fail first; advise `rclone
-copy` or --max-delete.
+**Tests.** The script takes the mount's timeout from the page. It now ends the client after its timeout of 120 s, because rclone's repetitions would outlast the harness's
+limit for a command.
 
-**Same mistake:** a directory that the gateway's user cannot read is listed as empty, with exit code 0 (seen).
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Still open: `s3-listing-omits-unreadable-directory`.** `Fs.List` also returns an empty listing for a directory that it may not open, whatever the options. Giving the
+gateway `CAP_DAC_READ_SEARCH` would publish private files. Serving through another backend, such as SFTP, was not tried. From reading, `Fs.List` treats a failed `stat` of
+the directory itself as its absence, so the death of the mount during a recursive listing can omit keys too.

@@ -1,21 +1,22 @@
-# `samba-listing-omits-names-during-outage` (open)
+# `samba-listing-omits-names-during-outage`
 
-Found by a model that tested release 0.4.0 independently. While a set is down, the Samba gateway answers a listing with success and without the names whose inodes it
-holds.
+Found by a model that tested release 0.4.0 independently. While a set was down for longer than `request_timeout`, Samba answered a listing with success and without the
+names whose inodes that set holds. A mirroring client takes an omitted name for a removed one.
 
-**Promise:** an outage only delays calls or fails them. docs/gateways.md says of the changes of other mounts that "A new listing has them". A mirroring SMB client takes
-an omitted name for a removed one.
+**Cause.** `smbd_dirptr_get_entry` (source3/smbd/dir.c) continues with the next entry after any failure to open or stat one, here `ETIMEDOUT`. It returns a boolean, so
+an error of `readdir` also ends the listing normally. No setting changes either.
 
-**Trigger:** two members of set 2 are down for longer than request_timeout (2 s here). The directory is on set 1, and one of its subdirectories on set 2. smbclient's `ls`
-exits with 0 and omits that one. With --control, one member is down.
+**Fix.** The recipe gives the gateway's mount `request_timeout = "520w"`, like a hard NFS mount, so an outage blocks the `stat` and never fails it. With the set restarted
+after 15 s, the waiting listing completed with every name.
 
-**Cause, from reading:** smbd skips an entry whose stat fails, here with ETIMEDOUT. The recipe in docs/gateways.md does not mention that.
+**Rejected.** A timeout just above the clients' depends on each client's settings.
 
-**Proposed fix:** document it, and give the gateway's mount a client.toml whose request_timeout exceeds the clients' timeout, so that they fail first. The default of 5
-min probably does so; it was not tried.
+**Costs.** During an outage, an `smbd` process whose client has given up stays blocked until the set returns. A leader remembers the deadline of the gateway's writes to a
+striped file until it loses its leadership, so after about 250 fences of that file a truncation waits for open writes (`may_drop_fenced_epoch`; from reading).
 
-**Same mistake:** s3-listing-omits-keys-during-outage.
+**Tests.** The script takes the mount's timeout from the page. It now ends `smbclient` after its timeout of 120 s, which counts as a failed listing: the client would
+otherwise outlast the harness's limit for a command.
 
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Still open: `samba-listing-omits-names-after-mount-dies`.** Found by the model that made this fix. If the mount is killed while the listing waits, the same function
+skips every remaining name, and Samba answers `NT_STATUS_NO_SUCH_FILE`. An eviction should do the same (from reading). Stopping Samba when the mount exits would only race
+with the reply. A fix needs a change to Samba or a VFS module; neither was tried.

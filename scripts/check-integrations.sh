@@ -29,12 +29,13 @@ export PATH=$PREFIX/usr/sbin:$PREFIX/usr/bin:$PREFIX/rclone/bin:$PATH
 for check; do
   case $check in
     samba)
-      test_names=(samba-loses-upload samba-listing-omits-names-during-outage)
+      test_names=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies)
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
       test_names=(s3-loses-upload s3-listing-omits-keys-during-outage s3-gateway-hides-change-of-mount
-        refused-s3-upload-deletes-protected-file)
+        s3-gateway-reports-time-of-upload s3-listing-omits-unreadable-directory
+        refused-s3-upload-deletes-protected-file interrupted-s3-upload-deletes-object)
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
       ;;
     alerts)

@@ -1,10 +1,13 @@
-"""The scenario that both gateways of docs/gateways.md must pass."""
+"""Starts the gateways as docs/gateways.md says, and has the scenario that both must pass."""
 import os
 import pathlib
 import re
+import shutil
 import signal
 import socket
 import subprocess
+
+import tomllib
 
 from harness import (
     MIB,
@@ -21,6 +24,10 @@ from harness.processes import USER_ID
 
 LARGE_CONTENT = make_content("large", 48 * MIB + 1)
 UPLOAD_PATH, DOWNLOAD_PATH = TEST_DIRECTORY + "/upload", TEST_DIRECTORY + "/download"
+RCLONE, RCLONE_CONFIG_PATH = TEST_DIRECTORY + "/rclone", TEST_DIRECTORY + "/rclone.conf"
+# The environment could name a proxy or other credentials, and a retry would hide a failure.
+S3_CLIENT_COMMAND = ["env", "-i", RCLONE, "--config", RCLONE_CONFIG_PATH, "--retries=1", "--low-level-retries=1"]
+SMB_CLIENT_COMMAND = ["smbclient", "//gateway/runs", "--user=ann%password", "--timeout=120", "--command"]
 
 
 def read_documented_block(first_line_prefix):
@@ -34,25 +41,62 @@ def append_to_system_file(path, line):
     run_command("mount", "--bind", copy_path, path)
 
 
+def mount_gateway_volume(cluster):
+    """Mounts the volume with the documented request_timeout in place of the cluster's, and returns the mount point."""
+    request_timeout = tomllib.loads(read_documented_block("request_timeout"))["request_timeout"]
+    return cluster.mount_volume(options="allow_other", config=cluster.write_client_config(request_timeout))
+
+
+def prepare_host(directory, served_path):
+    """Adds the user ann and the host name gateway, and binds `directory` to `served_path`, which is below /mnt."""
+    append_to_system_file("/etc/passwd", f"ann:x:{USER_ID}:{USER_ID}::/nonexistent:/bin/false")
+    append_to_system_file("/etc/hosts", "127.0.0.1 gateway " + socket.gethostname())
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/mnt")
+    run_command("mount", "--mkdir", "--bind", directory, served_path)
+
+
+def start_server(command, port, **options):
+    subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
+    require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
+
+
+def start_samba(share_directory):
+    require(shutil.which("smbd"), "smbd is not in PATH")
+    prepare_host(share_directory, "/mnt/shoal/runs")
+    for path in "/etc/samba", "/run", "/var/cache/samba", "/var/lib/samba", "/var/log/samba":
+        run_command("mount", "-t", "tmpfs", "-o", "mode=755", "tmpfs", path)
+    run_command("mkdir", "/run/samba", "/var/lib/samba/private")
+    write_file("/etc/samba/smb.conf", read_documented_block("[global]").encode())
+    run_command("smbpasswd", "-s", "-a", "ann", input="password\npassword\n")
+    start_server(["smbd", "--foreground", "--debug-stdout"], 445)
+
+
+def start_s3_gateway(bucket_parent):
+    # The user may lack access to the build directory.
+    shutil.copy(require(shutil.which("rclone"), "rclone is not in PATH"), RCLONE)
+    prepare_host(bucket_parent, "/mnt/shoal/buckets")
+    write_file(RCLONE_CONFIG_PATH, read_documented_block("[shoal]").encode())
+    command = ["sh", "-c", read_documented_block("export RCLONE_AUTH_KEY")]
+    environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent")
+    start_server(command, 9000, user=USER_ID, group=USER_ID, env=environment)
+
+
+def run_s3_client(*arguments, check=True):
+    return run_command(*S3_CLIENT_COMMAND, *arguments, check=check)
+
+
 class Gateway:
-    """A cluster whose `directory` the user ann owns. The gateway uses /mnt/shoal, and the checks a second mount.
+    """A cluster whose `directory` the user ann owns. The gateway uses `gateway_mount`, and the checks another.
 
     A subclass starts the server, and has the client's operations on names in that directory.
     """
 
     def __init__(self, directory):
         self.cluster, self.directory, self.problems = LocalCluster(6), directory, []
-        append_to_system_file("/etc/passwd", f"ann:x:{USER_ID}:{USER_ID}::/nonexistent:/bin/false")
-        append_to_system_file("/etc/hosts", "127.0.0.1 gateway " + socket.gethostname())
-        run_command("mount", "-t", "tmpfs", "tmpfs", "/mnt")
-        run_command("mount", "--mkdir", "--bind", self.cluster.mount_volume(options="allow_other"), "/mnt/shoal")
+        self.gateway_mount = mount_gateway_volume(self.cluster)
         self.observed_directory = self.cluster.mount_volume() + directory
         os.makedirs(self.observed_directory)
         os.chown(self.observed_directory, USER_ID, USER_ID)
-
-    def start_server(self, command, port, **options):
-        subprocess.Popen(command, **options)
-        require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
 
     def expect_files(self, step, expected_files):
         """Compares both the gateway's and the second mount's view with the dictionary of names and contents."""
