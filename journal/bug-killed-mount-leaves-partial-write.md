@@ -5,12 +5,12 @@ Covers `killed-mount-leaves-partial-write`. A model that tested the mount indepe
 A buffered `write` of 3 MiB had returned. After a kill of its mount the file had 1 or 2 MiB of it, although it should hold a prefix of whole writes.
 The kernel splits such a call, only an append was gathered, and the queue recorded a boundary after each request.
 
-`ChunkGatherer` now reads the whole call at its first request, if that may be buffered. The queue takes it as one write, or the mount saves it as one.
+`ChunkGatherer` now reads the whole call at its first request, if that may be buffered. The queue takes it as one write, or the mount writes the call through by chunks.
 Every other request of a split call is written through.
 
 `AppendGatherer` was considered and not used. It recognizes a call's first request by its content, so an overwrite of repeated bytes that crosses the end of the file could be written twice.
 
-Costs, only with `write_behind`: a call above the budget of 4 to 16 MiB is no longer buffered, and a gathered call that does not fit fails with `ENOSPC` instead of a short count.
+Cost, only with `write_behind`: a call above the budget of 4 to 16 MiB is no longer buffered.
 The mount cannot gather the call of a caller that it may not trace, or an asynchronous one. It writes such a request through if it may be full or follows a full one (`hidden-caller-leaves-partial-write`).
 That misses a vectored call of such a caller that the kernel splits before 1 MiB, since nothing shows the number of its buffers.
 

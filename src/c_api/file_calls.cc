@@ -160,12 +160,15 @@ extern "C" int shoal_fsync(shoal_file* file) {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       const Status synced = co_await file->file->sync_writes();
-      // `synced` has the losses since the open. Any earlier one is reported once.
+      // `synced` has the losses since the open. Any earlier one is reported once, unless the file was
+      // emptied.
       WritebackErrors& errors = volume.get_client().get_writeback_errors();
+      const bool is_complete = static_cast<bool>(errors.check_publication(file->inode.inode_id));
       WritebackErrors::Cursor cursor;
       const Status unreported = errors.take_error(file->inode.inode_id, cursor);
       errors.remove_reported_error(file->inode.inode_id);
-      SHOAL_CO_TRY(synced ? unreported : synced);
+      SHOAL_CO_TRY(synced);
+      if (!is_complete) SHOAL_CO_TRY(unreported);
       const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
       co_return co_await locks->confirm_locks();
     });

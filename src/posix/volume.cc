@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "client/data/write_queue.h"
 #include "posix/access_time.h"
 #include "posix/attribute_changes.h"
 
@@ -31,9 +32,15 @@ Task<Result<Attributes>> Volume::get_attributes(std::string_view path, LastSymli
 }
 
 Task<Result<Attributes>> Volume::get_status(std::string_view path, LastSymlink last_symlink) {
-  const bool may_lack_writes = client_.has_buffered_writes();
+  bool may_lack_writes = client_.has_buffered_writes();
   SHOAL_CO_ASSIGN(Attributes inode, co_await get_attributes(path, last_symlink));
-  if (may_lack_writes && S_ISREG(inode.mode)) co_return co_await client_.get_attributes(inode.inode_id);
+  while (may_lack_writes && S_ISREG(inode.mode)) {
+    const Result<Attributes> drained = co_await client_.get_attributes(inode.inode_id);
+    if (drained ? drained->link_count != 0 : drained.code() != ErrorCode::kNotFound) co_return drained;
+    // The name was removed or replaced since its lookup.
+    SHOAL_CO_ASSIGN(inode, co_await get_attributes(path, last_symlink));
+    may_lack_writes = client_.get_write_queue(inode.inode_id)->has_writes();
+  }
   co_return map_missing_inode(co_await client_.complete_times(std::move(inode)));
 }
 
@@ -144,6 +151,12 @@ Task<Status> Volume::rename_entry(std::string_view old_path, std::string_view ne
   if (source.has_trailing_slash() || destination.has_trailing_slash()) {
     SHOAL_CO_ASSIGN(const Resolved moved, co_await client_.resolve(source.get_location()));
     if (!S_ISDIR(moved.attributes.mode)) co_return ErrorCode::kNotDirectory;
+  }
+  if (client_.has_buffered_writes()) {
+    // A file does not know its parents, so any buffered file can be below a renamed directory.
+    const Result<Resolved> moved = co_await client_.resolve(source.get_location());
+    if (moved ? S_ISDIR(moved->attributes.mode) : moved.code() != ErrorCode::kNotFound)
+      co_await client_.drain_writes();
   }
   const Name old_name = source.get_name();
   const Name new_name = destination.get_name();

@@ -78,6 +78,8 @@ bool ChunkGatherer::may_need_gathering(const KernelWrite& write) {
 }
 
 Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, KernelWrite& write) {
+  // The content of an earlier attempt for this WRITE was not written.
+  if (gathered_.thread_id == write.thread_id && gathered_.offset == write.arrival.end) gathered_ = {};
   const std::uint64_t request_length = write.arrival.end - write.arrival.offset;
   const bool may_be_full = may_fill_request(request_length, call.is_vectored_write() ? call.arguments[2] : 1);
   const bool may_have_more =

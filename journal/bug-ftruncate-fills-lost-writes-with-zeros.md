@@ -1,0 +1,9 @@
+# ftruncate put zeros in the place of lost writes
+
+A model that tested buffered writes independently found it.
+
+After a mount had lost buffered writes, the writer's `ftruncate` to the final size succeeded. The file then had its full size, with zeros for the lost bytes.
+Only `shoal_ftruncate` and `fallocate` checked the losses of their handle. A mount now does so before a truncation by descriptor to a size above 0.
+A `truncate` by path has no handle, and still succeeds.
+
+The test is `ftruncate-fills-lost-writes-with-zeros`.
