@@ -24,5 +24,6 @@ With one credit for all proposals, bulk writes would delay lock renewals.
 **Cost.** Once the first quarter is spent, writes to a nearly full set can fall to about 1/13 of the rate of the copy. If small writes exhaust their credit, every proposal waits behind them for the next batch.
 
 **Open.** Nothing is paced while the copy has stalled for 2 s. Where under an eighth of the capacity is free, the source's disk fills before the budget is spent.
+See also [the bugs of the pacing](bug-rebuild-pacing.md).
 
 **Tests.** The scripts, `ScrubUnderLoadTest` with inline, small and bulk writes, and `RebuildPacerTest` with small and bulk writes.

@@ -13,6 +13,13 @@ constexpr std::uint64_t kNarrowBulkWindowBytes = 2 * kMiB;
 constexpr std::uint64_t kWideBulkWindowBytes = 16 * kMiB;
 constexpr int kNarrowWindowEntryCount = 8;
 
+// A paced proposal is examined once per tick, and delays every read from its deadline until it is failed.
+// Returns a past deadline if `deadline` can precede the next tick, which may be one interval late.
+MonotonicTime get_paced_deadline(const Node& node, MonotonicTime deadline) {
+  const MonotonicTime now = node.loop.now();
+  return deadline <= now + 2 * node.options.heartbeat_interval ? now : deadline;
+}
+
 }  // namespace
 
 Proposals::Proposals(Node& node, Quorum& quorum)
@@ -45,6 +52,8 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
 
 void Proposals::handle_tick() {
   pacer_.handle_tick();
+  for (std::deque<Proposal>* queue : {&queued_bulk_, &paused_})
+    std::erase_if(*queue, [this](const Proposal& proposal) { return fail_if_expired(proposal); });
   if (!is_paused_) resume();
 }
 
@@ -72,8 +81,12 @@ bool Proposals::fail_if_expired(const Proposal& proposal) {
 void Proposals::append_or_queue_proposal(Proposal proposal) {
   if (fail_if_expired(proposal)) return;
   const bool is_bulk = proposal.byte_count >= kMinBulkBytes;
-  if (is_paused_ || !paused_.empty() || (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk)))
-    return paused_.push_back(std::move(proposal));
+  if (is_paused_) return paused_.push_back(std::move(proposal));
+  if (!paused_.empty() || (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk))) {
+    proposal.deadline = get_paced_deadline(node_, proposal.deadline);
+    if (!fail_if_expired(proposal)) paused_.push_back(std::move(proposal));
+    return;
+  }
   const Urgency urgency = proposal.urgency;
   if (is_bulk) {
     queued_bulk_.push_back(std::move(proposal));
@@ -113,11 +126,19 @@ void Proposals::append_proposal(Proposal proposal) {
 void Proposals::append_bulk_proposals() {
   while (!is_paused_ && !queued_bulk_.empty() &&
          appended_bulk_bytes_ <
-             (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes) &&
-         pacer_.try_reserve_bytes(queued_bulk_.front().byte_count, /*is_bulk=*/true)) {
+             (narrow_window_entry_count_ > 0 ? kNarrowBulkWindowBytes : kWideBulkWindowBytes)) {
+    if (fail_if_expired(queued_bulk_.front())) {
+      queued_bulk_.pop_front();
+      continue;
+    }
+    if (!pacer_.try_reserve_bytes(queued_bulk_.front().byte_count, /*is_bulk=*/true)) {
+      for (Proposal& proposal : queued_bulk_)
+        proposal.deadline = get_paced_deadline(node_, proposal.deadline);
+      std::erase_if(queued_bulk_, [this](const Proposal& proposal) { return fail_if_expired(proposal); });
+      return;
+    }
     Proposal proposal = std::move(queued_bulk_.front());
     queued_bulk_.pop_front();
-    if (fail_if_expired(proposal)) continue;
     narrow_window_entry_count_ = std::max(narrow_window_entry_count_ - 1, 0);
     appended_bulk_bytes_ += proposal.byte_count;
     append_proposal(std::move(proposal));
