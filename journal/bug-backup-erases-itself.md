@@ -15,6 +15,16 @@ Found by models that tested the operator's tools independently. The script of `d
 It compares the volume's id and the project's inode number with the file `source`. A directory without that file is accepted only if the project has the snapshot that `complete` names.
 It neither replaces nor removes a tree that a process has open.
 
+Another independent model found three bugs in that version:
+
+| Script | Cause | Fix |
+|---|---|---|
+| `backup-keeps-old-content-after-latin1-name`, and its variant `link` | In a UTF-8 locale, bash's `read -d ''` consumes the NUL after a lead byte. The next file stayed in `next`, where rsync skipped it or changed it in place | `LC_ALL=C` and `--ignore-times` |
+| `backup-erases-restore-through-bind-mount` | Open files were compared by path | Directories are compared by device and inode too. Files are not, since the trees share them, and a removed file stays readable |
+| `backup-erases-restore-from-next` | After a kill between the renames, the script went back to `old` and removed `next`, which the manual calls the backup | It completes the renames, and neither renames nor removes an open `next` |
+
+The manual also called the partial `next` of an interrupted first run the backup. Only `old` shows that `next` is whole.
+
 **Failed attempts and rejected options.**
 
 | Option | Verdict |
@@ -27,6 +37,6 @@ It neither replaces nor removes a tree that a process has open.
 | A symbolic link to the current generation | Atomic, but `shoal cp` does not follow its operand. `mv --exchange` needs coreutils 9.5 |
 
 **Costs.** Each run links and unlinks every file once, and needs space for both versions of the changed files. A failed run's progress is discarded, and one unreadable file fails every run.
-The script needs `getfattr`.
+The script needs `getfattr` and coreutils 8.32, and lists the backup's directories three more times to find the open ones.
 
 **Tests.** The scripts above, `backup-verifies-its-source`, and `killed-backup-keeps-tree`, which kills every command of an incremental and a full run, before and after its work.

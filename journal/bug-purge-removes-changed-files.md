@@ -9,11 +9,11 @@ Found by models that tested the purge independently. The removal did not lock wh
 | `purge-removes-changed-hard-link` | Any version was accepted once the link count had fallen | Only the versions that the purge's own removals return are |
 | `purge-continues-in-renamed-directory` | `hold_parent` does not see a rename within one parent | The step `hold_entry` locks and verifies each ancestor's name |
 | `full-set-refuses-tree-removals` | `hold_parent` was admitted like a `chmod` | A hold step is never refused |
-| `purge-spares-mapping-of-dead-mount` | Only a conflicting use ends a silent page lease | The purge takes the first page, and then matches the file again |
+| `purge-spares-mapping-of-dead-mount` | Only a conflicting use ends a silent page lease | The purge takes the first page, which leaves the file's version as it was |
 
 The purge also fetches a directory's permissions before its first page of matches, which can come long after it entered.
 
-## A failed attempt
+## Failed attempts
 
 The first fix made every rename of a directory prepare a `SetParent` step, to conflict with `hold_parent`, and looked the names up while it held those locks.
 
@@ -23,6 +23,9 @@ The first fix made every rename of a directory prepare a `SetParent` step, to co
 
 `hold_entry` leaves renames as they were, and the usual priorities order the two transactions. Reads pass it. A widening waits for it, since that moves the entry to another lock.
 `shoal rm -r` keeps `hold_parent`: a directory that is renamed within its tree is to be removed anyway.
+
+The first fix for dead mounts replaced the match by the attributes after the fence, and so accepted every change before it. Another independent model found that it removed files that were
+unmapped, written and synced after they matched (`purge-removes-file-written-after-unmapping`). The match is now never updated.
 
 ## Still open: `purge-removes-mapped-file`
 

@@ -13,6 +13,9 @@ A second tester found three bugs in the first version of that fix:
 | `resumed-copy-ignores-signal` | The first walk had its own `Progress`, so it missed signals and hid timeouts | It shares the command's, and only drops the errors that the second walk repeats |
 | `resume-copies-wrong-access-times` | The first walk advanced the source's access times | It records the times that it finds. `O_NOATIME` would not do: only a file's owner may use it |
 
+A third found `overwrite-omits-link-changed-before-its-copy`: a linked source that changed between the two walks was reported as changed during its copy, and omitted.
+The first walk's result is now only a candidate, which the second discards if the source has changed before any of its names was copied.
+
 Postponing the missing names would need no second walk, but would keep every directory with such a name open, and without its metadata, until the end.
 
 **Costs.** `--resume` and `--overwrite` list the existing directories twice, and keep about 30 bytes for each.

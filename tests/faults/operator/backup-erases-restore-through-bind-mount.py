@@ -1,0 +1,42 @@
+"""A removed directory is restored through a bind mount of the backup directory, as in a container, and the nightly job
+starts meanwhile. Each file must stay in the backup or reach the project.
+With --control, the restore uses the backup directory's own path.
+"""
+# Properties: seconds=50
+import os
+import signal
+import subprocess
+
+from harness import IS_CONTROL, SHOAL, TEST_DIRECTORY, LocalCluster, log, require, require_timing, run_command
+from harness import run_shoal, run_test, wait_until, write_file
+from harness.backup import BACKUP_DIRECTORY, run_backup
+
+PATHS = [f"run{run_index}/sample{index}" for run_index in range(20) for index in range(100)]
+
+
+def check_promise():
+    for path in PATHS:
+        write_file(f"{TEST_DIRECTORY}/input/{path}", path.encode())
+    cluster = LocalCluster(3)
+    cluster.run_checked("project", "create", "/genomes")
+    root, tree = cluster.mount_volume() + "/genomes/runs", BACKUP_DIRECTORY + "/tree/runs"
+    run_shoal("cp", TEST_DIRECTORY + "/input", root)
+    require(run_backup(cluster) == 0, "the first backup failed")
+    run_shoal("rm", "-r", root)
+
+    os.mkdir(bind_path := TEST_DIRECTORY + "/container")
+    run_command("mount", "--bind", "-o", "ro", BACKUP_DIRECTORY, bind_path)
+    source = tree if IS_CONTROL else bind_path + "/tree/runs"
+    restore = subprocess.Popen([SHOAL, "cp", "--quiet", "--resume", source, root], stderr=subprocess.DEVNULL)
+    # The pause stands for the hours that a real restore takes.
+    wait_until(lambda: os.path.exists(root) and os.listdir(root), 30, 0.002)
+    restore.send_signal(signal.SIGSTOP)
+    require_timing(restore.poll() is None, "the restore ended before the backup")
+    exit_code = run_backup(cluster)
+    restore.send_signal(signal.SIGCONT)
+    log(f"the backup exited with {exit_code}, and the restore with {restore.wait(120)}")
+    if lost_paths := [path for path in PATHS if not any(os.path.exists(f"{top}/{path}") for top in (root, tree))]:
+        return f"{len(lost_paths)} of {len(PATHS)} files are neither in the backup nor in the project"
+
+
+run_test(check_promise)
