@@ -64,6 +64,27 @@ bool has_retained_extent(const SetState& state, const Record& record, const pb::
   });
 }
 
+template <typename Record>
+bool has_listed_extent(const SetState& state, const Record& record, const pb::Chunk& chunk) {
+  const pb::Retention* retention = state.retentions.find_retention(get_record_project(record));
+  return retention != nullptr && !retention->epochs().empty() &&
+         std::ranges::any_of(chunk.extents(), [&](const pb::Extent& extent) {
+           return extent.snapshot_epoch() <= *retention->epochs().rbegin();
+         });
+}
+
+// Calls `predicate` with the state, the record that has the chunk, and the chunk.
+Result<bool> test_chunk(SetState& state, ChunkId chunk_id, const auto& predicate) {
+  if (state.retentions.empty()) return false;
+  const std::string key = make_extent_list_key(chunk_id);
+  if (chunk_id.second == 0) {
+    SHOAL_ASSIGN(const auto inode, get_record_or_default<pb::Inode>(state.store, key));
+    return predicate(state, inode, inode.first_chunk());
+  }
+  SHOAL_ASSIGN(const auto chunk, get_record_or_default<pb::Chunk>(state.store, key));
+  return predicate(state, chunk, chunk);
+}
+
 }  // namespace
 
 std::optional<Table> find_version_table(Table table) {
@@ -167,14 +188,13 @@ std::size_t estimate_version_size(const SetState& state, std::string_view key, s
 }
 
 Result<bool> has_retained_blob(SetState& state, ChunkId chunk_id) {
-  if (state.retentions.empty()) return false;
-  const std::string key = make_extent_list_key(chunk_id);
-  if (chunk_id.second == 0) {
-    SHOAL_ASSIGN(const auto inode, get_record_or_default<pb::Inode>(state.store, key));
-    return has_retained_extent(state, inode, inode.first_chunk());
-  }
-  SHOAL_ASSIGN(const auto chunk, get_record_or_default<pb::Chunk>(state.store, key));
-  return has_retained_extent(state, chunk, chunk);
+  return test_chunk(state, chunk_id,
+                    [](const auto&... arguments) { return has_retained_extent(arguments...); });
+}
+
+Result<bool> has_blob_in_listed_snapshot(SetState& state, ChunkId chunk_id) {
+  return test_chunk(state, chunk_id,
+                    [](const auto&... arguments) { return has_listed_extent(arguments...); });
 }
 
 bool is_expired_version(const SetState& state, std::string_view index_key, std::string_view value) {

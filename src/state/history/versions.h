@@ -53,6 +53,8 @@ std::uint64_t get_listed_blob_size(std::string_view index_key, const pb::Version
 std::size_t estimate_version_size(const SetState& state, std::string_view key, std::string_view value);
 // True if a snapshot would keep one of the chunk's blobs after its removal.
 Result<bool> has_retained_blob(SetState& state, ChunkId chunk_id);
+// The same without the undo window, whose history expires by itself.
+Result<bool> has_blob_in_listed_snapshot(SetState& state, ChunkId chunk_id);
 
 // True if no epoch that the set permits is in the version with this index record.
 bool is_expired_version(const SetState& state, std::string_view index_key, std::string_view value);
