@@ -25,3 +25,8 @@ A state is valid only for the same owners of the slots. It is discarded before t
 and an object scan whose state exceeds 30 MiB. A restore of the store restarts the recovery. It still stops the whole volume, also during a spare's copy.
 
 **Tests.** `failover-restarts-recovery`, and the scenario `recovery-beside-failovers`, which also checks a mark and a repair.
+
+## A regression
+
+A model that tested this fix independently found `resumed-recovery-skips-block-maps`. The marking scan did not save whether it had seen a suspect file, so a leader that resumed it
+skipped the repair of the block maps, and `cp` of an accepted file copied zeros. A resumed scan now always repairs them, which costs one scan of the chunks.
