@@ -40,5 +40,5 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - After two late answers, an idle open file can be without a watch for up to 24 s. Its next use requests one.
 - The replies that a failed link drops after the server's host has acknowledged the requests now delay a new connection by 16 s instead of 2 s.
 - The first silence on a link whose queue is in the network still closes the connection, since it looks like a partition. That repeats the burst once.
-- In 6 of 8 seeds of `reactions-to-capped-set`, a second queue formed about 70 s after the burst, and watches expired. At seed 1 it reached 1 s and drained by itself. Its cause was not traced, and the scenario asserts only that the first queue drains.
+- In 6 of 8 seeds of `reactions-to-capped-set`, a second queue formed about 70 s after the burst, and watches expired. At seed 1 it reached 1 s and drained by itself. Its cause was not traced. That scenario asserts only that the first queue drains. `recovery-of-capped-set`, which is not part of `directed`, also asserts that no watch expires afterwards. It fails at 4 of seeds 1 to 5, and `Simulation.expected-failure.recovery-of-capped-set` expects that.
 - K135 showed at a load average above 150, which was not repeated. A client that gets no CPU for 15 s is silent, and still loses its locks.

@@ -6,6 +6,7 @@
 #include <regex>
 
 #include "base/common/safety_rule.h"
+#include "simulation/overload_scenarios.h"
 #include "simulation/seed_runner.h"
 
 namespace shoal::simulation {
@@ -114,11 +115,12 @@ constexpr auto kNamedRules = std::to_array<std::pair<const char*, SafetyRule>>(
      {"MoveRetention", kMoveRetention},
      {"FenceChunkBeforeRead", kFenceChunkBeforeRead}});
 
-// "directed" selects every scenario but "random" and "corrupt-requests".
+// "directed" selects every scenario but "random", "corrupt-requests" and "recovery-of-capped-set".
 std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
   std::map<std::string, std::vector<Scenario>> scenarios{
       {"random", {{"random", run_random_faults}}},
-      {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}}};
+      {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}},
+      {"recovery-of-capped-set", {{"recovery-of-capped-set", run_recovery_of_capped_set}}}};
   for (const Scenario& scenario : DirectedScenarios::get_all()) {
     scenarios[std::string(scenario.name)].push_back(scenario);
     scenarios["directed"].push_back(scenario);
@@ -135,13 +137,14 @@ void parse_seed_range(const std::string& text, RunOptions& options) {
   }
 }
 
-// The seed must pass with the rule, so that no other defect can have caused its failure.
+// If a rule is disabled, the seed must pass with it, so that no other defect can have caused its failure.
 bool check_expected_failure(const Scenario& scenario, const RunOptions& options) {
   const std::vector<std::uint64_t> seeds = run_seeds(scenario, options);
   if (seeds.empty()) {
     fmt::print("no failure matches --expect-failure\n");
     return false;
   }
+  if (disabled_safety_rule == SafetyRule::kNone) return true;
   const SafetyRule rule = std::exchange(disabled_safety_rule, SafetyRule::kNone);
   const bool passes_with_rule = run_seeds(scenario, {.first_seed = seeds[0], .last_seed = seeds[0]}).empty();
   disabled_safety_rule = rule;
@@ -171,8 +174,7 @@ int run_command(int argument_count, char** arguments) {
                "Run each seed twice and compare the traces");
   app.add_option("--expect-failure", expected_failure,
                  "Exit with 0 only if a seed fails with output that matches this regular expression, "
-                 "and passes with the rule")
-      ->needs("--disable-rule");
+                 "and passes with the rule of --disable-rule, if any");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);

@@ -1,5 +1,7 @@
 // Limits the requests with which many clients react to one slow, replaced or failed leader.
 // journal/overload-feedback.md has the results. SHOAL_OVERLOAD_CLIENTS sets the number of clients.
+#include "simulation/overload_scenarios.h"
+
 #include "client/cache/file_cache.h"
 #include "client/cache/file_watches.h"
 #include "client/cache/proxy_caller.h"
@@ -315,8 +317,7 @@ void run_reactions_to_new_leader(Simulation& simulation) {
 
 // For 2 s, each member of one set handles half of the leader's steady packet rate, and then
 // SHOAL_OVERLOAD_CAPACITY times that rate. That suffices for the steady load, so the queue must drain.
-void run_reactions_to_capped_set(Simulation& simulation) {
-  OverloadTestBed test_bed(simulation, /*default_client_count=*/160);
+void cap_set_until_drained(Simulation& simulation, OverloadTestBed& test_bed) {
   test_bed.packet_service_time = 2 * test_bed.steady_packet_period;
   simulation.run_for(2s);
   test_bed.packet_service_time = test_bed.steady_packet_period / read_parameter("SHOAL_OVERLOAD_CAPACITY", 2);
@@ -329,6 +330,13 @@ void run_reactions_to_capped_set(Simulation& simulation) {
   expect_true(result.last_queue_delay < 1s, "a queue still holds {} ms", result.last_queue_delay / 1ms);
 }
 
+constexpr int kCappedSetClientCount = 160;
+
+void run_reactions_to_capped_set(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation, kCappedSetClientCount);
+  cap_set_until_drained(simulation, test_bed);
+}
+
 const DirectedScenarios kScenarios{{"renewals-at-slow-leader", run_renewals_at_slow_leader},
                                    {"lost-renewal-repetitions", run_lost_renewal_repetitions},
                                    {"reads-at-slow-set", run_reads_at_slow_set},
@@ -337,4 +345,14 @@ const DirectedScenarios kScenarios{{"renewals-at-slow-leader", run_renewals_at_s
                                    {"reactions-to-capped-set", run_reactions_to_capped_set}};
 
 }  // namespace
+
+void run_recovery_of_capped_set(Simulation& simulation) {
+  OverloadTestBed test_bed(simulation, kCappedSetClientCount);
+  cap_set_until_drained(simulation, test_bed);
+  // An expiry is counted when its watch returns, after a backoff of up to 24 s.
+  simulation.run_for(3 * kPhaseDuration);
+  test_bed.finish_phase("end_of_backoff");
+  test_bed.run_phase("recovered").expect_no_stall();
+}
+
 }  // namespace shoal::simulation
