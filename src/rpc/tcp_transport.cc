@@ -205,6 +205,10 @@ AdmissionStatistics TcpTransport::get_admission_statistics() const {
   return listener ? listener->get_admission_statistics() : AdmissionStatistics();
 }
 
+MonotonicTime TcpTransport::get_last_client_input_time() const {
+  return state_->context.last_client_input_time;
+}
+
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }
 
 }  // namespace shoal
