@@ -37,3 +37,9 @@ A release needs every test to pass in one run on a loaded machine. The fault scr
 - Limits in verdicts: 1.1 s in `failover-delays-change-of-shared-file` and 0.78 s in `dead-walker-delays-write`.
 - About 30 reads of a leader assume that no election follows.
 - `ftruncate-gives-eintr-after-finished-append` fails if its rare race hits one of the first 10 files. It hit none in 40 runs.
+
+## A bit flip in reused memory
+
+`damaged-inline-blob-is-never-detected` failed in 4 of about 110 runs under load: the restarted server found a wrong checksum in the lease mark of the root, the only record that is written in that second.
+The likely cause is the harness. It searches a running process's memory, spends up to a second on each copy, and then wrote to an address that the process may have reused.
+It now compares those bytes again just before each write.

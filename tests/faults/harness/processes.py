@@ -79,6 +79,11 @@ def read_status_field(process_id, field_name):
         return int(re.search(field_name + r":\s+(\d+)", status.read())[1])
 
 
+def replace_memory(descriptor, address, expected, replacement):
+    """Returns False, and writes nothing, if the running process has reused that memory since it was read."""
+    return os.pread(descriptor, len(expected), address) == expected and os.pwrite(descriptor, replacement, address) > 0
+
+
 def flip_bit_in_memory(process_id, value, prepare_copy=lambda descriptor, address: None):
     """Flips the lowest bit of the first byte in each copy of `value` in the process's private memory.
 
@@ -91,5 +96,5 @@ def flip_bit_in_memory(process_id, value, prepare_copy=lambda descriptor, addres
             with contextlib.suppress(OSError):  # The process may have unmapped the range.
                 for match in re.finditer(re.escape(value), os.pread(memory.fileno(), end - begin, begin)):
                     prepare_copy(memory.fileno(), begin + match.start())
-                    copy_count += os.pwrite(memory.fileno(), bytes([value[0] ^ 1]), begin + match.start())
+                    copy_count += replace_memory(memory.fileno(), begin + match.start(), value, bytes([value[0] ^ 1]))
     require_timing(copy_count, f"process_id={process_id} has no copy of the value in memory")

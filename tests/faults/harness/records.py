@@ -5,7 +5,7 @@ import os
 import struct
 
 from .checks import require_timing
-from .processes import flip_bit_in_memory
+from .processes import flip_bit_in_memory, replace_memory
 
 MAX_MARGIN_SIZE = 256  # Of a record's other bytes, before and after the value.
 CHECKSUM = struct.Struct(">I")
@@ -54,8 +54,9 @@ def flip_bit_in_record(process_id, inode_number, value):
             key_hash = (CHECKSUM.unpack_from(window, end)[0] - hash_bytes(window[begin:end])) % 2**32
             if key_hash in key_hashes:
                 checksum = (key_hash + hash_bytes(changed_window[begin:end])) % 2**32
-                os.pwrite(descriptor, CHECKSUM.pack(checksum), window_address + end)
-                checksum_addresses.append(window_address + end)
+                old_checksum = window[end:end + CHECKSUM.size]
+                if replace_memory(descriptor, window_address + end, old_checksum, CHECKSUM.pack(checksum)):
+                    checksum_addresses.append(window_address + end)
 
     flip_bit_in_memory(process_id, value, update_checksum)
     require_timing(checksum_addresses, f"process_id={process_id} has no record with the value in memory")
