@@ -5,6 +5,7 @@
 #include "rpc/address.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
+#include "simulation/test_bed.h"
 
 namespace shoal::simulation {
 namespace {
