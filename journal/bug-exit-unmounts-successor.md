@@ -15,4 +15,6 @@ It leaves the file system's other paths, such as a container's bind mount: their
 | `snapshot-sigterm-unmounts-other-mount` | The snapshot's session had its own copy of the code |
 | An automounted volume was mounted again after every unmount | Unlike `stat`, `statx` triggers an automount. The path is now resolved only while the connection is alive, and `O_PATH` triggers none |
 
+**Cost.** libfuse frees its copy of the path only in its own unmount, so the leak checker has a suppression for those few bytes at the exit.
+
 **Not fixed.** A mount without `CAP_SYS_ADMIN` needs `fusermount3`, which takes only a path. A successor that appears in the milliseconds between the check and that program's call is still unmounted.

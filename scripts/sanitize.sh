@@ -14,6 +14,7 @@ export_sanitizer_options() {
   # A daemon's stderr is /dev/null or a log that its test deletes, so each process reports to its own file.
   local options=log_path=$1/report:log_exe_name=1:external_symbolizer_path=/usr/bin/llvm-symbolizer-19
   export ASAN_OPTIONS=$options:check_initialization_order=1:strict_init_order=1
+  export LSAN_OPTIONS=suppressions=$1.suppressions:print_suppressions=0
   export UBSAN_OPTIONS=$options:print_stacktrace=1
   # Debian's RocksDB is not instrumented, so ThreadSanitizer does not see its atomic operations.
   export TSAN_OPTIONS=$options:ignore_noninstrumented_modules=1:second_deadlock_stack=1
@@ -27,8 +28,10 @@ check_build() {
 
   report_directory=$(mktemp --directory --tmpdir "shoal-$name-reports.XXXXXX")
   chmod 1777 "$report_directory" # Some tests change their user id.
+  install --mode=644 "$REPOSITORY_ROOT/scripts/leak-suppressions.txt" "$report_directory.suppressions"
   export_sanitizer_options "$report_directory"
   run_tests "$directory" "$TEST_TIMEOUT_SECONDS" "${@:2}" || failures+=("$name: tests failed")
+  rm "$report_directory.suppressions"
   if ! rmdir "$report_directory" 2>/dev/null; then
     grep --no-filename '^SUMMARY' "$report_directory"/* | sort | uniq --count || true
     failures+=("$name: reports in $report_directory")

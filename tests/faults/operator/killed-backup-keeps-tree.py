@@ -16,14 +16,15 @@ from harness.trees import compare_trees, describe_tree
 COMMANDS = "cp date find flock getfattr mkdir mktemp mountpoint mv realpath rm rsync sed shoal stat sync touch xargs"
 RUNS_DIRECTORY = TEST_DIRECTORY + "/runs"
 INITIAL_DIRECTORY = RUNS_DIRECTORY + "/initial"
+WRAPPER_PATH = TEST_DIRECTORY + "/wrapper"
 # A fault is "INDEX before", "INDEX after" or "SIGNAL rsync". The base snapshot stays, for the other runs.
 WRAPPER = """#!/bin/bash
-PATH=${{PATH#*:}} name=${{0##*/}} state={state}
+PATH=${PATH#*:} name=${0##*/} state=${0%/*}
 [ "$1 $2" != "snapshot remove" ] || exit 0
 read -r argument fault <$state/fault
 index=0
 set -C
-until {{ true >$state/step$index; }} 2>/dev/null; do index=$((index + 1)); done
+until { true >$state/step$index; } 2>/dev/null; do index=$((index + 1)); done
 if [ $index = $argument ]; then
   echo $name >$state/killed
   [ $fault = before ] || $name "$@"
@@ -41,10 +42,8 @@ def run_script(cluster, directory, fault):
     """Returns the exit code, the killed process or None, and the number of commands."""
     state_directory = f"{directory}.{fault.replace(' ', '-')}"
     write_file(state_directory + "/fault", fault.encode() + b"\n")
-    write_file(state_directory + "/wrapper", WRAPPER.format(state=state_directory).encode())
-    os.chmod(state_directory + "/wrapper", 0o755)
     for name in COMMANDS.split():
-        os.symlink("wrapper", f"{state_directory}/{name}")
+        os.symlink(WRAPPER_PATH, f"{state_directory}/{name}")
     options = dict(wrapper_directory=state_directory, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     exit_code = start_backup(cluster, directory=directory, **options).wait(120)
     names = os.listdir(state_directory)
@@ -72,6 +71,9 @@ def change_files(root):
 
 
 def check_promise():
+    # No thread may start a process meanwhile: it would inherit the writable descriptor, and execve would give ETXTBSY.
+    write_file(WRAPPER_PATH, WRAPPER.encode())
+    os.chmod(WRAPPER_PATH, 0o755)
     os.mkdir(RUNS_DIRECTORY)
     run_command("mount", "-t", "tmpfs", "runs", RUNS_DIRECTORY)
     cluster = LocalCluster(3)
