@@ -23,12 +23,21 @@ RESTORES_STORE = "--restore" in sys.argv
 FILE_SIZE = 3 * MIB
 
 
+def run_round(client, source, destination, content):
+    """Returns None, or the description of a failure."""
+    if result := client.rename(source, destination, 0):
+        return f"the error {result} in the rename"
+    if result := client.write_file(destination, content):
+        return f"the error {result} in the write"
+    result = client.read_file(destination)
+    if isinstance(result, int):
+        return f"the error {result} in the read"
+    return None if result == content else f"wrong content of size={len(result)} in the read"
+
+
 def move_and_overwrite(client, paths, results, stop_event):
     for index in itertools.count():
-        source, destination = paths[index % 2], paths[1 - index % 2]
-        content = make_content(str(index), FILE_SIZE)
-        result = client.rename(source, destination, 0) or client.write_file(destination, content)
-        results.append(result or client.read_file(destination) != content)
+        results.append(run_round(client, paths[index % 2], paths[1 - index % 2], make_content(str(index), FILE_SIZE)))
         if stop_event.is_set() or results[-1]:
             return
 
