@@ -205,7 +205,7 @@ AdmissionStatistics TcpTransport::get_admission_statistics() const {
   return listener ? listener->get_admission_statistics() : AdmissionStatistics();
 }
 
-MonotonicTime TcpTransport::get_last_client_input_time() const {
+std::optional<MonotonicTime> TcpTransport::get_last_client_input_time() const {
   return state_->context.last_client_input_time;
 }
 

@@ -8,7 +8,6 @@
 #include <memory>
 
 #include "base/runtime/asio_event_loop.h"
-#include "rpc/client_input_monitor.h"
 #include "rpc/credentials.h"
 #include "rpc/host_resolver.h"
 #include "rpc/transport.h"
@@ -65,7 +64,7 @@ struct TcpTransportOptions {
   SocketThreadOptions socket_threads;
 };
 
-class TcpTransport final : public Transport, public ClientInputMonitor {
+class TcpTransport final : public Transport {
  public:
   // Raises the process's RLIMIT_NOFILE to its hard limit.
   TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {},
@@ -102,7 +101,7 @@ class TcpTransport final : public Transport, public ClientInputMonitor {
   Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due) override;
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;
-  [[nodiscard]] MonotonicTime get_last_client_input_time() const override;
+  [[nodiscard]] std::optional<MonotonicTime> get_last_client_input_time() const override;
   EventLoop& get_loop() override;
 
  private:

@@ -131,6 +131,11 @@ class Transport {
   // poll.
   virtual bool try_defer_reply(const Peer& /*peer*/, const Promise<bool>& /*is_due*/) { return false; }
   [[nodiscard]] virtual AdmissionStatistics get_admission_statistics() const { return {}; }
+  // When the last bytes arrived on an accepted connection that is not known to be a server's. Handshakes and
+  // partial messages count. A transport of whole messages returns no value.
+  [[nodiscard]] virtual std::optional<MonotonicTime> get_last_client_input_time() const {
+    return std::nullopt;
+  }
 
   virtual EventLoop& get_loop() = 0;
 
