@@ -48,6 +48,8 @@ class VolumeLayout {
     confirmation_time_ = time;
   }
   [[nodiscard]] const SlotMap& get_slot_map() const { return slot_map_; }
+  // Without redirects.
+  [[nodiscard]] const SlotMap& get_recorded_slot_map() const { return recorded_slot_map_; }
   // Includes removed sets, which have no servers.
   [[nodiscard]] const std::map<SetId, pb::ReplicaSet>& get_sets() const { return sets_; }
   [[nodiscard]] const pb::ReplicaSet* find_set(SetId set_id) const;
@@ -60,6 +62,10 @@ class VolumeLayout {
   // sets.
   [[nodiscard]] std::vector<SetId> list_share_holders() const;
   [[nodiscard]] bool is_removed(SetId set_id) const;
+  // Requires is_removed(set_id). Returns the `now` of the first call for that set.
+  MonotonicTime record_removal_time(SetId set_id, MonotonicTime now) {
+    return removal_times_.try_emplace(set_id, now).first->second;
+  }
   // True if the configuration has recorded the end of `move`, or of a later move of its slots.
   [[nodiscard]] bool has_recorded(const pb::Move& move) const;
 
@@ -85,6 +91,7 @@ class VolumeLayout {
   SlotMap slot_map_;
   SlotMap recorded_slot_map_;  // Without redirects.
   std::map<SetId, pb::ReplicaSet> sets_;
+  std::map<SetId, MonotonicTime> removal_times_;
 };
 
 // True if the `assignments` of the destination of `move` show that it has acquired the move's slots.
