@@ -62,6 +62,7 @@ struct CheckpointBatch {
   Bytes content;            // Opaque and checksummed; the argument of CheckpointInstaller::write_batch.
   std::string next_cursor;  // Opaque.
   bool is_last = false;
+  bool has_verified_keys = false;  // With is_last: the batches match a KeyChecksum of all keys.
 };
 
 // All state at one applied index. It delays the freeing of space while it exists; if that keeps the disk
