@@ -1,8 +1,8 @@
-# The pacing of writes during a rebuild blocked reads, and ends too early
+# The pacing of writes during a rebuild blocked reads, failed writes, and ended too early
 
 A model that tested [the pacing](bug-endless-passes.md) independently wrote `storage/rebuild-pacing-blocks-reads` and `storage/paced-rebuild-starts-again`.
 
-## Paced writes blocked reads (fixed)
+## Paced writes blocked reads
 
 During a rebuild, a burst of a client with `request_timeout=10s` blocked other clients' reads for 11 s and their creates for 9 s. No release had this bug.
 
@@ -15,23 +15,32 @@ within two heartbeat intervals. In the script, the longest read or create now ta
 
 **Test.** `storage/rebuild-pacing-blocks-reads`.
 
-## Paced writes time out (open)
+## Paced writes timed out
 
-27 of that burst's 56 writes still give `ETIMEDOUT`. Release 0.4.0 took at most 0.4 s for each, and needed only one copy, since the burst is under an eighth of the capacity.
-With a timeout of 5 min, the tester's writes succeeded after 37 s.
+27 of that burst's 56 writes still gave `ETIMEDOUT`. Release 0.4.0 took at most 0.4 s for each, and needed only one copy, since the burst is under an eighth of the capacity.
 
-**Not tried.** Granting the first eighth of the capacity at once. In a nearly full set that is the whole budget, so steady writers would then get nothing until the copy ends.
+**Fix.** Once a waiting proposal has used half of the time until its deadline, the queue may borrow: 3/4 of what the rest of the copy will grant, and most of the margin between the budget and the retained log.
+The debt takes at most 3/4 of each later grant.
 
-**Test.** `storage/rebuild-pacing-blocks-reads.writes` is expected to fail.
+**Rejected.** Granting the first eighth of the capacity at once, or a debt without those fractions. In a nearly full set that is the whole budget, so steady writers would then get nothing until the copy ends.
 
-## A rebuild still starts again (open)
+**What remains.** Writes that exceed the whole budget still time out. The alternative is a rebuild that never ends.
 
-With overwrites of 12 MiB/s and a spare's link of 4 MiB/s, each finished copy is followed by another, and the set keeps two replicas. Release 0.4.0 does so too.
+**Test.** `storage/rebuild-pacing-blocks-reads.writes`.
 
-**Cause.** `Replicator::handle_accepted` clears `is_recovering_` once the log has been sent, with up to 16 MiB unacknowledged. That ends the pacing and the longer retention together.
-The queued writes are appended at once, and the member lags by more than an eighth of the capacity before it is a voter.
+## A rebuild started again (K123)
 
-**Not tried.** Keeping both until the member is a voter and no paced proposal waits. That needs another rule for the credit: a member that has caught up
-acknowledges only what was granted, and half of that is granted again, so the writes would stall. A voter with such a link would also fall behind again.
+With overwrites of 12 MiB/s and a spare's link of 4 MiB/s, each finished copy was followed by another, and the set kept two replicas. Release 0.4.0 did so too.
 
-**Test.** `storage/paced-rebuild-starts-again` is expected to fail.
+**Cause.** `Replicator::handle_accepted` cleared `is_recovering_` once the log had been sent, with up to 16 MiB unacknowledged. That ended the pacing and the longer retention together.
+The queued writes were appended at once, and the member lagged by more than an eighth of the capacity before it was a voter.
+
+**Fix.** Both last until the member is a voter, has caught up, and no proposal was refused since it last did. At each tick at which it has caught up, the credit is set to a quarter of the budget, at most 1 GiB.
+A fast member thus delays nothing. A slow one falls behind by that much, and catches up again because only half of what it acknowledges is granted.
+
+**Rejected.** Only keeping the flag: a member that has caught up acknowledges only what was granted, so the writes would stall.
+Granting all that it acknowledges keeps its lag constant, but each step of a promotion needs a tick at which it has caught up.
+
+**Cost.** A rebuilt member that is slower than the writes limits them to about its own rate, until they subside or the leader changes. Before, it was copied again and again, with slower writes.
+
+**Test.** `storage/paced-rebuild-starts-again`.

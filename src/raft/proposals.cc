@@ -47,13 +47,19 @@ void Proposals::propose(std::shared_ptr<LogEntry> entry, Urgency urgency, Promis
   }
   pending_bytes_ += byte_count;
   entry->checksum = compute_entry_checksum(*entry);
-  append_or_queue_proposal({std::move(promise), byte_count, std::move(entry), urgency, deadline});
+  const MonotonicTime borrow_time =
+      MonotonicTime(node_.loop.now().time_since_epoch() / 2 + deadline.time_since_epoch() / 2);
+  append_or_queue_proposal(
+      {std::move(promise), byte_count, std::move(entry), urgency, deadline, borrow_time});
 }
 
 void Proposals::handle_tick() {
   pacer_.handle_tick();
-  for (std::deque<Proposal>* queue : {&queued_bulk_, &paused_})
+  may_borrow_ = false;
+  for (std::deque<Proposal>* queue : {&queued_bulk_, &paused_}) {
     std::erase_if(*queue, [this](const Proposal& proposal) { return fail_if_expired(proposal); });
+    for (const Proposal& proposal : *queue) may_borrow_ |= node_.loop.now() >= proposal.borrow_time;
+  }
   if (!is_paused_) resume();
 }
 
@@ -82,7 +88,8 @@ void Proposals::append_or_queue_proposal(Proposal proposal) {
   if (fail_if_expired(proposal)) return;
   const bool is_bulk = proposal.byte_count >= kMinBulkBytes;
   if (is_paused_) return paused_.push_back(std::move(proposal));
-  if (!paused_.empty() || (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk))) {
+  if (!paused_.empty() ||
+      (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk, may_borrow_))) {
     proposal.deadline = get_paced_deadline(node_, proposal.deadline);
     if (!fail_if_expired(proposal)) paused_.push_back(std::move(proposal));
     return;
@@ -131,7 +138,7 @@ void Proposals::append_bulk_proposals() {
       queued_bulk_.pop_front();
       continue;
     }
-    if (!pacer_.try_reserve_bytes(queued_bulk_.front().byte_count, /*is_bulk=*/true)) {
+    if (!pacer_.try_reserve_bytes(queued_bulk_.front().byte_count, /*is_bulk=*/true, may_borrow_)) {
       for (Proposal& proposal : queued_bulk_)
         proposal.deadline = get_paced_deadline(node_, proposal.deadline);
       std::erase_if(queued_bulk_, [this](const Proposal& proposal) { return fail_if_expired(proposal); });

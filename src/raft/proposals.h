@@ -47,6 +47,7 @@ class Proposals {
     std::shared_ptr<LogEntry> entry;  // Null once appended.
     Urgency urgency;
     MonotonicTime deadline;
+    MonotonicTime borrow_time;  // Halfway to the deadline. From then on it may borrow credit.
     LogIndex index = 0;
   };
 
@@ -72,6 +73,7 @@ class Proposals {
   AppendScheduler append_scheduler_;
   CommitMeter commit_meter_;
   RebuildPacer pacer_;
+  bool may_borrow_ = false;  // At the last tick, a waiting proposal had reached its borrow_time.
 };
 
 }  // namespace shoal::raft

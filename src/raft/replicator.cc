@@ -171,7 +171,6 @@ void Replicator::handle_accepted(const wire::AppendAccepted& accepted) {
     is_probing_ = false;
   }
   send_batches();
-  if (!is_probing_ && next_index_ > last_sendable_index_) is_recovering_ = false;
 }
 
 void Replicator::handle_rejected(const wire::AppendRejected& rejected) {

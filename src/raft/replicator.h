@@ -21,8 +21,9 @@ class Replicator {
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   // The entry that the member's checkpoint must include, while it needs a rebuild.
   [[nodiscard]] std::optional<LogIndex> get_rebuild_index() const { return rebuild_index_; }
-  // True from the order to rebuild until the member has been sent the whole log.
+  // True from the order to rebuild until finish_recovery, which RebuildPacer calls.
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
+  void finish_recovery() { is_recovering_ = false; }
   // From the sending of entries until the member has acknowledged their sync.
   [[nodiscard]] LatencyMeter& get_write_latency() { return write_latency_; }
   // Returns the size of the entries that the member has acknowledged since the last call.

@@ -1,16 +1,9 @@
-"""A rebuild still starts again after each finished copy if clients keep overwriting, so the set stays at two replicas.
+"""A rebuild ends and the set becomes healthy, although clients overwrite faster than the new member receives.
 
 Promise: a destroyed replica "is rebuilt from the others, or replaced by a spare" (docs/guarantees.md; D6, C5).
 
 Trigger: a set of 256 MiB holds 160 MiB. The spare receives 4 MiB/s, and 48 threads overwrite 12 MiB/s in all. With
 --control, there are no overwrites. COPY_MBIT sets another rate of the link.
-
-Cause (from the code and the logs): Replicator::handle_accepted clears is_recovering_ once the log has been sent, with
-up to 16 MiB unacknowledged and the paced writes still queued. That ends both the pacing and the longer retention. The
-queued writes are appended at once, the member lags by over an eighth of the capacity, and it needs another copy before
-it has become a voter. At 8 MiB/s that happened once. At 20 MiB/s, or with overwrites of 3 MiB/s, one copy sufficed.
-
-Fix: keep the pacing and the retention until the member is a voter and no paced proposal waits.
 """
 # Properties: seconds=150
 import os
