@@ -51,6 +51,7 @@ that lost 1,241 of 40,000 files. With the cancellation, none was lost. It costs 
 
 It also accepted any second voter. A lagging member that was rebuilt from the faulty leader, while the third was down, confirmed the incomplete checksum
 (`move-after-rebuild-with-omission`). Before the handoff, a move now needs two voters that are not unverified copies, or all voters.
+A copy that has passed the `KeyChecksum` below [counts too](bug-drain-of-degraded-set-never-ends.md).
 
 The lookup for each write is outside the read sets, so `ReadSetCheck` accepts it during a move, for written keys of slots only.
 If that key is not cached, the lookup blocks the event loop.

@@ -71,6 +71,7 @@ Task<> CheckpointServer::send_batch(std::shared_ptr<Checkpoint> checkpoint, std:
   reply.set_applied_record(checkpoint->get_position().record);
   reply.set_next_cursor(std::move(batch->next_cursor));
   reply.set_is_last(batch->is_last);
+  reply.set_has_verified_keys(batch->has_verified_keys && !node_.comparison.may_lack_keys());
   node_.messenger.reply(std::move(path), std::move(packet));
 }
 

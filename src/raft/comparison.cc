@@ -35,6 +35,10 @@ std::map<std::uint64_t, int> count_voters(const pb::ReplicaComparison& compariso
 
 bool Comparison::is_unverified_copy() const { return node_.metadata.get().unverified_copy_index() != 0; }
 
+bool Comparison::may_lack_keys() const {
+  return is_unverified_copy() && !node_.metadata.get().has_verified_keys();
+}
+
 void Comparison::record_verification(LogIndex index) {
   if (!is_unverified_copy() || index <= node_.metadata.get().unverified_copy_index()) return;
   node_.metadata.edit().clear_unverified_copy_index();

@@ -32,6 +32,8 @@ class Comparison {
 
   // True from a rebuild until a comparison shows that this replica has not copied an error of its source.
   [[nodiscard]] bool is_unverified_copy() const;
+  // True for an unverified copy, unless its source's KeyChecksum has shown that the scan omitted no key.
+  [[nodiscard]] bool may_lack_keys() const;
   // Reports that the comparison at `index` has verified this replica's state.
   void record_verification(LogIndex index);
 

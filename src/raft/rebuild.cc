@@ -95,7 +95,8 @@ Task<Status> Rebuild::transfer(pb::RaftMember source, LogIndex min_index) {
     if (!is_last) batch = co_await fetch_batch(source, request);
     SHOAL_CO_TRY(co_await written.get_future());
   }
-  co_return co_await install(*installer, {first.index(), first.term(), first.applied_record()});
+  co_return co_await install(*installer, {first.index(), first.term(), first.applied_record()},
+                             batch->envelope.checkpoint_reply().has_verified_keys());
 }
 
 Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request) {
@@ -119,7 +120,11 @@ Task<Result<Packet>> Rebuild::fetch_batch(const pb::RaftMember& source, wire::Ch
   co_return reply;
 }
 
-Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition position) {
+Task<Status> Rebuild::install(CheckpointInstaller& installer, AppliedPosition position,
+                              bool has_verified_keys) {
+  // The metadata also describes the old state, which stays if the installation is skipped or interrupted.
+  has_verified_keys = has_verified_keys && !node_.comparison.may_lack_keys();
+  node_.metadata.edit().set_has_verified_keys(has_verified_keys);
   node_.metadata.edit().set_unverified_copy_index(position.index);
   node_.metadata.save();
   // The term must also be durable before a state from that term is.

@@ -31,7 +31,7 @@ class Rebuild {
   void notify_leader();
   Task<Status> transfer(pb::RaftMember source, LogIndex min_index);
   Task<Result<Packet>> fetch_batch(const pb::RaftMember& source, wire::CheckpointRequest request);
-  Task<Status> install(CheckpointInstaller& installer, AppliedPosition position);
+  Task<Status> install(CheckpointInstaller& installer, AppliedPosition position, bool has_verified_keys);
   void begin_installation();
   Task<bool> wait_for_other_copies();
   Task<> discard_state();

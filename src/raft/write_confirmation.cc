@@ -28,10 +28,10 @@ Task<Status> confirm_writes(Node& node, LogIndex previous_index, WriteQuorum quo
   const Promise<bool> confirmation(node.loop);
   std::size_t pending_count = other_voters.size();
   std::size_t equal_count = 0;
-  const auto is_eligible = [quorum](bool is_unverified_copy) {
-    return quorum == WriteQuorum::kAnyTwo || !is_unverified_copy;
+  const auto is_eligible = [quorum](bool may_lack_keys) {
+    return quorum == WriteQuorum::kAnyTwo || !may_lack_keys;
   };
-  int eligible_count = is_eligible(node.comparison.is_unverified_copy()) ? 1 : 0;
+  int eligible_count = is_eligible(node.comparison.may_lack_keys()) ? 1 : 0;
   const auto call_voter = [&](const pb::RaftMember& voter) -> Task<> {
     const Result<Packet> reply = co_await node.messenger.call(voter, Channel::kDefault, packet, kCallTimeout);
     const bool is_equal = reply && reply->envelope.has_write_checksum_reply() &&
@@ -66,8 +66,7 @@ Task<> serve_write_checksum(Node& node, wire::WriteChecksumRequest request, Repl
   Packet reply;
   if (value) {
     reply.envelope.mutable_write_checksum_reply()->set_value(*value);
-    reply.envelope.mutable_write_checksum_reply()->set_is_unverified_copy(
-        node.comparison.is_unverified_copy());
+    reply.envelope.mutable_write_checksum_reply()->set_is_unverified_copy(node.comparison.may_lack_keys());
   } else {
     reply = make_failure(
         make_error(ErrorCode::kUnavailable, "no write checksum: last_index={}", request.last_index()));

@@ -29,6 +29,7 @@ class KeySummingReader final : public IndexReader {
 
   [[nodiscard]] std::uint64_t get_scanned_sum() const { return scanned_.sum; }
   [[nodiscard]] std::uint64_t get_stored_sum() const { return stored_.sum; }
+  [[nodiscard]] bool covers_all_keys() const { return stored_.end_key == kFirstLocalKey; }
 
  private:
   std::shared_ptr<IndexReader> snapshot_;
@@ -73,7 +74,8 @@ class GenerationCheckpoint final : public Checkpoint {
     }
     Bytes content = co_await context_.run_on_disk(
         DiskQueue::kBackground, [records = std::move(batch.records)] { return encode_records(records); });
-    co_return CheckpointBatch{std::move(content), std::move(next_cursor), !batch.next_key};
+    co_return CheckpointBatch{std::move(content), std::move(next_cursor), !batch.next_key,
+                              !batch.next_key && index->covers_all_keys()};
   }
 
   Task<Result<std::uint64_t>> compute_digest() override {
