@@ -1,19 +1,15 @@
-# `stalled-handoff-leaks-history` (open)
+# A stalled handoff leaked the history of its slots
 
-Found by a model that tested release 0.4.0 independently. The link to a new set fails during a handoff, and the last snapshot is removed meanwhile. After the move, the
-new set keeps the history of its slots for ever, and `shoal fsck` calls the volume damaged. With --control, the snapshot is removed after the move.
+Found by a model that tested release 0.4.0 independently: `stalled-handoff-leaks-history`. A handoff waited for over 35 s after the removal of a project's last snapshot.
+The destination then kept the history of those slots for ever, and `shoal fsck` called the volume damaged.
 
-**Promise:** docs/snapshots.md: the space of a removed snapshot "returns after a few seconds", and "Failover, growth, drain: None. History moves with its slot".
+**Cause.** `update_retentions` ended a retention once the owned slots had no history. The handed-off slots no longer counted, so the last batch brought history
+without a retention, and `HistoryCollector` visits only the projects that have one.
 
-**Trigger:** a handoff that waits for over 35 s, as for a destination that is down, after the end of a project's last snapshot or policy.
+**Fix.** Since command version 4, a retention ends only when the set stores no history of the project in any slot.
 
-**Cause, from reading:** update_retentions (src/state/history/versions.cc) ends a retention once the owned slots have no history. The handed-off slots no longer count.
-add_handoff (src/state/migration/export_batch.cc) then sends no retention for the project, and HistoryCollector collects only the projects that have one.
+**Rejected.** Adding only the slots of the outgoing move, as the finder proposed, needs the move's state and ignores a destination that has imported a part of the history.
 
-**Proposed fix:** in update_retentions, also count the slots of an outgoing move that is handed off but not transferred.
+**Cost.** A retention that has become empty lasts until the purge or the discard of a move. History that an earlier release has leaked is collected after the project's next snapshot.
 
-**Same mistake:** a drain, if the destination has ended its own retention before the last batch arrives.
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Test.** The script.

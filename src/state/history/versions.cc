@@ -220,8 +220,9 @@ Status update_retentions(SetState& state, const pb::UpdateRetentions& request) {
     // A start after the request may belong to a new catalog.
     if (!limit.has_no_catalog() || retention == nullptr || retention->started_at() > request.requested_at())
       continue;
-    SHOAL_ASSIGN(const std::uint64_t size,
-                 get_history_size(state.store, limit.project_id(), state.get_owned_slots()));
+    // The history of slots that are being handed off or imported needs its retention too.
+    const SlotSet& slots = state.command_version >= 4 ? kAllSlots : state.get_owned_slots();
+    SHOAL_ASSIGN(const std::uint64_t size, get_history_size(state.store, limit.project_id(), slots));
     if (size == 0) state.retentions.stop_history(limit.project_id());
   }
   return {};
