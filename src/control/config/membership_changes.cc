@@ -105,17 +105,14 @@ class SetRepairPlanner {
   // configuration leader cannot hear is not.
   [[nodiscard]] bool is_lost(const pb::RaftMember& member, const pb::Heartbeat& leader) const {
     const pb::MemberStatus* status = find_member_status(leader.replica(), member.id());
-    if (status != nullptr && status->match_index() < leader.replica().commit_index() &&
-        monitor_.is_log_stalled(leader, *status, replacement_delay_)) {
-      return true;
-    }
+    const bool is_stalled = monitor_.is_disk_hung(member, replacement_delay_) ||
+                            (status != nullptr && status->match_index() < leader.replica().commit_index() &&
+                             monitor_.is_log_stalled(leader, *status, replacement_delay_));
     // A set whose majority hangs could not commit the replacement, and may yet need this member's data.
-    const auto is_hung = [this](const pb::MemberStatus& other) {
-      return monitor_.is_disk_hung(other.member());
+    const auto is_hung_voter = [this](const pb::MemberStatus& other) {
+      return other.is_voter() && monitor_.is_disk_hung(other.member());
     };
-    if (monitor_.is_disk_hung(member, replacement_delay_) &&
-        std::ranges::count_if(leader.replica().members(), is_hung) == 1)
-      return true;
+    if (is_stalled && std::ranges::count_if(leader.replica().members(), is_hung_voter) <= 1) return true;
     if (status != nullptr && status->is_alive()) return false;
     const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
     if (heartbeat == nullptr) return monitor_.get_silence(member.name()) >= replacement_delay_;

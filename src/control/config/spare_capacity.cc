@@ -48,7 +48,8 @@ Status check_spare_capacity(const ServerMonitor& monitor, const pb::SetRecord& s
 std::vector<const pb::ServerRecord*> list_spares(const ServerMonitor& monitor) {
   std::vector<const pb::ServerRecord*> spares;
   for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
-    if (server.is_added() && monitor.is_unassigned(server)) spares.push_back(&server);
+    if (server.is_added() && monitor.is_unassigned(server) && !monitor.is_disk_hung(make_member(server)))
+      spares.push_back(&server);
   }
   return spares;
 }

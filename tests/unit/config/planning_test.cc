@@ -70,6 +70,11 @@ class PlanningTest : public testing::Test {
     }
   }
 
+  void set_hung_time(const std::string& name, Duration time) {
+    heartbeats_.at(name).mutable_replica()->mutable_diagnostics()->mutable_sync_latency()->set_hung_seconds(
+        time / 1s);
+  }
+
   void run_controller(Duration delay = 0s) {
     simulation_.run_for(delay);
     for (const auto& [name, heartbeat] : heartbeats_) ASSERT_TRUE(monitor_.record_heartbeat(heartbeat, 0));
@@ -500,6 +505,33 @@ TEST_F(PlanningTest, MemberThatStoresNoCommittedEntriesIsReplaced) {
   EXPECT_TRUE(is_member_after(kReplacementDelay)) << "the member has restarted";
   EXPECT_TRUE(is_member_after(kReplacementDelay - 1s));
   EXPECT_FALSE(is_member_after(1s));
+}
+
+TEST_F(PlanningTest, LaggingMemberOfAHungMajorityIsNotReplaced) {
+  start_server("spare", "b");
+  create_one_set();
+  pb::ReplicaStatus& leader = *heartbeats_.at("a1").mutable_replica();
+  leader.set_last_index(100);
+  leader.set_commit_index(100);
+  leader.mutable_members(0)->set_match_index(100);
+  leader.mutable_members(2)->set_match_index(100);
+  set_hung_time("b1", kReplacementDelay);
+  set_hung_time("c1", kReplacementDelay / 2);
+  run_controller();
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "c1"));
+  set_hung_time("c1", 0s);
+  run_controller();
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "c1", "spare"));
+}
+
+TEST_F(PlanningTest, SpareWithAHungDiskIsNotChosen) {
+  start_server("first-spare", "c");
+  start_server("second-spare", "c");
+  create_one_set();
+  set_hung_time("first-spare", 20s);
+  kill_server("c1");
+  run_controller(kReplacementDelay);
+  EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "second-spare"));
 }
 
 TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
