@@ -1,20 +1,17 @@
-# `failed-source-hides-moved-files` (open)
+# A failed source hid the files that had left it
 
-Found by a model that tested release 0.4.0 independently. Files that a serving set owns cannot be read by new clients while their former set is down (K124).
+Found by a model that tested release 0.4.0 independently: `failed-source-hides-moved-files` and its variant `--store` (K124).
+A move's destination had taken over, but the move was unrecorded, since one of its members or the store was down. The source then failed, and new clients got `ETIMEDOUT` for files that the destination served.
 
-**Promise:** while one set is down, "calls on all other files" continue (docs/guarantees.md), and any client's later lookup sees an acknowledged create.
+**Cause.** Until the layout records a move, only its source redirected clients.
 
-**Trigger:** one member of a move's destination fails. The destination takes over and acknowledges a new file, but the move stays unrecorded for as long as that member is
-down. The source then fails. The writer still reads its file, and a new client gets ETIMEDOUT. With --store, an outage of the store leaves the move unrecorded instead.
-With --control, the move is recorded first.
+**Fix.** While a move's source has no leader, `TakeoverMonitor` asks the destination each second whether it has taken over. If so, every heartbeat reply of the store carries the redirect,
+and clients get it with the layouts that they fetch during their search for the source. A recovery voids it, as it does every redirect.
 
-**Cause, from reading:** Rebalancer::poll_move (src/control/config/rebalancer.cc) learns the owner only from the source, and only after
-ReplicationChecker::wait_for_all_voters. Until then only the source redirects clients.
+**Rejected.** Recording the move on the destination's word: if that set were then revived from its lagging member, it would adopt the slots without their records,
+although the source still has them. A drained source could even be removed with that copy.
+Storing the redirect in the configuration would make the planners treat the destination as the owner, and pass the slots on.
 
-**Proposed fix:** ask the destination if the source is silent, and publish its ownership as a redirect. Keep the condition on all voters only for the source's purge.
+**What remains.** While both the store and the source are down, nobody redirects new clients. Until the move is recorded, the status counts the slots as the source's, and their locks and unlinked files do not expire.
 
-**Same mistake:** the status counts those slots as unavailable, and their locks and unlinked files never expire meanwhile.
-
-**Repeated:** 2 of 2, with --store 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script and its variant.

@@ -21,6 +21,7 @@ ServerUpdater::ServerUpdater(Transport& transport, ConfigStore& store, const Ser
       store_(store),
       configuration_(store.get_configuration()),
       monitor_(monitor),
+      takeovers_(transport, monitor),
       pushed_version_(configuration_.get_layout().get_version()) {}
 
 bool ServerUpdater::can_publish() const {
@@ -39,6 +40,7 @@ pb::ServerUpdate ServerUpdater::make_reply(const pb::Heartbeat& heartbeat) const
   if (heartbeat.layout_version() < configuration_.get_layout().get_version()) {
     *update.mutable_layout_delta() = configuration_.get_layout().get_delta(heartbeat.layout_version());
   }
+  takeovers_.add_redirects(update);
   for (const pb::RaftMember& member : update.assignment().set().members()) {
     pb::HighWaterMark mark = get_high_water_mark(member);
     if (mark.member_id() != 0) *update.add_high_water_marks() = std::move(mark);

@@ -7,6 +7,7 @@
 #include "base/runtime/task_scope.h"
 #include "control/config/config_store.h"
 #include "control/config/server_monitor.h"
+#include "control/config/takeover_monitor.h"
 
 namespace shoal {
 
@@ -35,6 +36,7 @@ class ServerUpdater {
   ConfigStore& store_;
   const Configuration& configuration_;
   const ServerMonitor& monitor_;
+  TakeoverMonitor takeovers_;
   std::uint64_t pushed_version_;
   std::optional<pb::VolumeUsage> usage_;
   TaskScope push_task_;
