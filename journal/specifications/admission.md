@@ -87,8 +87,8 @@ The client then resumes its own renewals.
 - A deferred renewal can keep an unlinked file that its client has closed meanwhile, until the deferral ends.
 - During a rebuild the log is retained up to 2/3 of the usable space, or an eighth of the capacity if that is more. Once clients have written a quarter of
   their budget, the leader paces all proposals by the progress of the copy. It does not while that has stalled for 2 s, so a source or a link
-  of under 2 MiB/s can still make a rebuild start again. So can writes that exceed the rate of the member's link, since the pacing ends once the log has been sent.
-- A paced proposal fails up to two heartbeat intervals before its deadline, so that it delays no read. A paced write can time out.
+  of under 2 MiB/s can still make a rebuild start again. The pacing lasts until the member is a voter that keeps up without it.
+- A paced proposal fails up to two heartbeat intervals before its deadline, so that it delays no read. After half of its time it may borrow from the rest of the budget. Beyond that it can time out.
 - A change of leader repeats the writes that were admitted and not yet answered.
 - A write whose slot moves while it waits is sent to the former owner first, and then again.
 - A server trusts its authenticated clients to keep within their windows.

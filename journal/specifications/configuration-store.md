@@ -113,6 +113,7 @@ or if its batches fail for `replacement_delay`. The source keeps the slots, and 
 as soon as it can. The next move to that set has half as many slots, and starts after 2 s, doubling up to 5 min.
 A move whose source has been revived meanwhile is cancelled only once its destination has answered that it does not own the slots.
 A move whose source has no leader waits for it. Meanwhile, its destination can give and receive other slots.
+If that set has taken over, the store's heartbeat replies redirect the slots to it.
 
 A set that is too full for its share of the slots first gives some of its own to an emptier destination, and gets lighter ones instead.
 Without such a destination, the rebalance waits for new servers or removed files.
