@@ -1,23 +1,15 @@
-# `truncation-of-sparse-file-exceeds-quota` (open)
+# A truncation charged a file's holes
 
-Found by a model that tested release 0.4.0 independently. A project uses 32 MiB of 200 MiB, in a sparse file with one block in each of 8,000 chunks. The file is truncated
-while other jobs publish files of one byte, which must all succeed. With --control, the same blocks are contiguous.
+**Found by** a model that tested release 0.4.0 independently. While a file with 8,000 data ranges was truncated, other jobs got `EDQUOT` in a project that was 16% full.
 
-**Promise:** docs/projects.md: "Holes [...] count nothing", and only "a call that would take the usage above a limit fails with `EDQUOT`".
+**Cause.** A command changes at most 1,024 ranges. So a truncation first joins ranges, in commits of their own, and the usage counted the holes between them.
 
-**Trigger:** plain use. A truncation, as by O_TRUNC, of a file with at least 1,024 data ranges, such as a disk image.
+**Fix.** `BlockMap.joined_hole_block_count` counts those holes, and both the usage and `st_blocks` subtract it. Each write or removal of a mapped block lowers the count,
+since that block may be such a hole. The count is therefore never too high, also after an abandoned truncation. Only command version 4 raises it.
 
-**Effect:** during the truncation the project's usage includes the file's holes, and other jobs' creates and writes fail with EDQUOT in a project that is 16% full.
-journal/specifications/posix.md admits such blocks only after an abandoned truncation.
+**Rejected, by reasoning.** Setting the size first leaves ranges beyond it, which every later growth would have to wait for.
 
-**Cause, from reading:** limit_range_count (src/state/namespace/block_map.cc) shortens the block map by joining 1,024 ranges into one, in a commit of its own. That maps
-the holes between them, and put_inode charges them through get_charged_usage.
+**Limits.** A write that joins ranges still charges the holes, which it is about to fill. After an abandoned truncation, `SEEK_HOLE` reports the joined holes as data,
+writes into them are charged without a check of the quota, and overwrites charge them step by step.
 
-**Proposed fix:** keep the number of blocks that were mapped only by joining in the BlockMap, and subtract it in get_charged_usage. Or set the size first, and remove the
-ranges beyond it in later commits, as remove_block_ranges does for a freed file.
-
-**Other places:** reserve_chunks calls limit_range_count too. st_blocks, SEEK_HOLE, df and `shoal project usage` use the same map.
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** `truncation-of-sparse-file-exceeds-quota` and `BlockMapTest.UnfinishedTruncationCountsNoHoleAndEveryWrite`.

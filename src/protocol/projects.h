@@ -37,9 +37,8 @@ inline pb::ProjectUsage get_charged_usage(const pb::Attributes& attributes) {
   pb::ProjectUsage usage;
   usage.set_files(1);
   if (S_ISREG(attributes.mode())) {
-    const pb::BlockMap& map = attributes.block_map();
     const std::uint64_t block_count = attributes.has_block_map()
-                                          ? map.prefix_block_count() + map.other_block_count()
+                                          ? count_data_blocks(attributes.block_map())
                                           : count_file_blocks(get_stored_size(attributes));
     usage.set_bytes(static_cast<std::int64_t>(block_count * kFileBlockSize));
   }

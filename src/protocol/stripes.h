@@ -27,11 +27,14 @@ inline IntervalSet get_possible_chunks(const pb::Attributes& attributes) {
   return indexes.intersect(IntervalSet({0, get_chunk_index(attributes.size() + kChunkSize - 1)}));
 }
 
+inline std::uint64_t count_data_blocks(const pb::BlockMap& map) {
+  return map.prefix_block_count() + map.other_block_count() - map.joined_hole_block_count();
+}
+
 // Returns the bytes in the blocks that hold data, but at most the file size.
 inline std::uint64_t get_stored_size(const pb::Attributes& attributes) {
-  const pb::BlockMap& map = attributes.block_map();
   if (attributes.has_block_map())
-    return std::min(attributes.size(), (map.prefix_block_count() + map.other_block_count()) * kFileBlockSize);
+    return std::min(attributes.size(), count_data_blocks(attributes.block_map()) * kFileBlockSize);
   if (attributes.size() <= kChunkSize) return attributes.size();
   return std::min(attributes.size(), get_possible_chunks(attributes).count_values() * kChunkSize);
 }

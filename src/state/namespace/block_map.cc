@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/chunk_range.h"
+#include "protocol/stripes.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/records.h"
 
@@ -78,6 +79,25 @@ Status add_range(SetState& state, pb::Attributes& attributes, BlockRange added) 
   return {};
 }
 
+// Call it when `block_count` mapped blocks are written or removed, since each may be a joined hole.
+void reduce_joined_holes(pb::Attributes& attributes, std::uint64_t block_count) {
+  pb::BlockMap& map = *attributes.mutable_block_map();
+  map.set_joined_hole_block_count(map.joined_hole_block_count() -
+                                  std::min(map.joined_hole_block_count(), block_count));
+}
+
+// Merges ranges of `blocks` if they are too many for one command. Returns the number of blocks that it adds.
+Result<std::uint64_t> join_excess_ranges(SetState& state, pb::Attributes& attributes, BlockRange blocks) {
+  if (std::min(blocks.end - blocks.begin, attributes.block_map().other_block_count()) < kMaxChangedRangeCount)
+    return 0;
+  SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
+               list_ranges(state, attributes, blocks, kMaxChangedRangeCount));
+  if (ranges.size() < kMaxChangedRangeCount) return 0;
+  const std::uint64_t previous_count = count_data_blocks(attributes.block_map());
+  SHOAL_TRY(add_range(state, attributes, {ranges.front().begin, ranges.back().end}));
+  return count_data_blocks(attributes.block_map()) - previous_count;
+}
+
 }  // namespace
 
 Status create_block_map(SetState& state, pb::Attributes& attributes) {
@@ -89,8 +109,12 @@ Status create_block_map(SetState& state, pb::Attributes& attributes) {
 }
 
 Status add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end) {
-  if (attributes.has_block_map() && begin < end)
-    SHOAL_TRY(add_range(state, attributes, get_overlapped_blocks(begin, end)));
+  if (!attributes.has_block_map() || begin >= end) return {};
+  const BlockRange blocks = get_overlapped_blocks(begin, end);
+  const std::uint64_t previous_count = count_data_blocks(attributes.block_map());
+  SHOAL_TRY(add_range(state, attributes, blocks));
+  const std::uint64_t added_count = count_data_blocks(attributes.block_map()) - previous_count;
+  reduce_joined_holes(attributes, blocks.end - blocks.begin - added_count);
   return {};
 }
 
@@ -104,6 +128,7 @@ Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t 
     erase_range(state, attributes, range);
     insert_range(state, attributes, {range.begin, removed.begin});
     insert_range(state, attributes, {removed.end, range.end});
+    reduce_joined_holes(attributes, std::min(range.end, removed.end) - std::max(range.begin, removed.begin));
   }
   return {};
 }
@@ -121,14 +146,20 @@ Result<std::uint64_t> count_unmapped_blocks(SetState& state, const pb::Attribute
 }
 
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end) {
+  SHOAL_ASSIGN(const std::uint64_t hole_block_count,
+               join_excess_ranges(state, *inode.mutable_attributes(), get_overlapped_blocks(begin, end)));
+  if (hole_block_count == 0) return {};
+  put_inode(state, inode);
+  return ErrorCode::kBlocked;
+}
+
+Status limit_truncated_range_count(SetState& state, pb::Inode& inode, std::uint64_t size) {
   pb::Attributes& attributes = *inode.mutable_attributes();
-  const BlockRange blocks = get_overlapped_blocks(begin, end);
-  if (std::min(blocks.end - blocks.begin, attributes.block_map().other_block_count()) < kMaxChangedRangeCount)
-    return {};
-  SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
-               list_ranges(state, attributes, blocks, kMaxChangedRangeCount));
-  if (ranges.size() < kMaxChangedRangeCount) return {};
-  SHOAL_TRY(add_range(state, attributes, {ranges.front().begin, ranges.back().end}));
+  SHOAL_ASSIGN(const std::uint64_t hole_block_count,
+               join_excess_ranges(state, attributes, get_overlapped_blocks(size, kMaxFileSize)));
+  if (hole_block_count == 0) return {};
+  if (pb::BlockMap& map = *attributes.mutable_block_map(); state.command_version >= 4)
+    map.set_joined_hole_block_count(map.joined_hole_block_count() + hole_block_count);
   put_inode(state, inode);
   return ErrorCode::kBlocked;
 }

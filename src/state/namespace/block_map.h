@@ -5,6 +5,7 @@
 // - Every byte that a reader can see outside the map is zero. So a block is added before its data becomes
 //   visible, and removed after its data is gone.
 // - Ranges neither overlap nor touch.
+// - The ranges contain at least joined_hole_block_count blocks without data.
 //
 // The functions that take mutable `attributes` leave it to the caller to save them. All but create_block_map
 // have no effect on a file without a map.
@@ -31,9 +32,11 @@ Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t 
 Result<std::uint64_t> count_unmapped_blocks(SetState& state, const pb::Attributes& attributes,
                                             std::uint64_t begin, std::uint64_t end);
 
-// Bounds the work of a following add_blocks or remove_blocks. If [begin, end) has too many ranges for one
+// Bounds the work of a following add_blocks. If [begin, end) has too many ranges for one
 // command, merges some of them, saves `inode` and fails with kBlocked, on which the leader proposes again.
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end);
+// The same for a truncation to `size`. The holes between the merged ranges do not count as data.
+Status limit_truncated_range_count(SetState& state, pb::Inode& inode, std::uint64_t size);
 // Removes records of a removed file. Returns false if some may remain.
 Result<bool> remove_block_ranges(SetState& state, InodeId inode_id);
 

@@ -195,7 +195,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
       is_enforced(SafetyRule::kVerifyCheckedInode)) {
     return ErrorCode::kConflict;
   }
-  if (request.has_size()) SHOAL_TRY(limit_range_count(state, inode, request.size(), kMaxFileSize));
+  if (request.has_size()) SHOAL_TRY(limit_truncated_range_count(state, inode, request.size()));
   if (request.has_permissions()) {
     const std::uint32_t changed_bits = kPermissionBits & ~request.kept_permissions();
     attributes.set_mode((attributes.mode() & ~changed_bits) | (request.permissions() & changed_bits));

@@ -74,6 +74,20 @@ TEST_F(BlockMapTest, TruncationOfManyRangesTakesBoundedSteps) {
   EXPECT_EQ(get_stored_size(get_attributes()), 2 * kFileBlockSize);
 }
 
+TEST_F(BlockMapTest, UnfinishedTruncationCountsNoHoleAndEveryWrite) {
+  add_ranges(2 * kMaxChangedRangeCount);
+  const std::uint64_t stored_size = get_stored_size(get_attributes());
+  ASSERT_EQ(set_.call("set_attributes {{ inode_id: {} size: 0 }}", inode_id_).get_code(),
+            ErrorCode::kBlocked);
+  EXPECT_EQ(get_stored_size(get_attributes()), stored_size);
+  const std::uint64_t hole_offset = kChunkSize + kFileBlockSize;
+  ASSERT_TRUE(
+      set_.call("reserve_chunks {{ inode_id: {} end_index: 2 written_range {{ begin: {} end: {} }} }}",
+                inode_id_, hole_offset, hole_offset + 1)
+          .get_status());
+  EXPECT_EQ(get_stored_size(get_attributes()), stored_size + kFileBlockSize);
+}
+
 TEST_F(BlockMapTest, RemovalOfManyRangesTakesBoundedSteps) {
   add_ranges(3 * kMaxChangedRangeCount - 1);
   ASSERT_TRUE(set_.call("execute {{ steps {{ remove_entry {{ name {{ directory_id: 1 name: 'file' }} "
