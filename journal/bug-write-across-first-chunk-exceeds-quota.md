@@ -1,24 +1,20 @@
-# `write-across-first-chunk-exceeds-quota` (open)
+# A write across the first MiB exceeded the quota
 
-Found by a model that tested release 0.4.0 independently. One client fills a project of 4 MiB with one call at a time. Each shoal_pwrite starts in a file's first MiB and
-ends just beyond it. With --control, the same bytes are written by two calls that meet at 1 MiB.
+**Found by** a model that tested release 0.4.0 independently. Serial library writes that began below 1 MiB and ended beyond it put 24 MiB into a project of 4 MiB.
 
-**Promise:** docs/projects.md: "A call that would take the usage above a limit fails with `EDQUOT`", and a project exceeds its quota only "by what the sets write at the
-same time". The volume has one set, and no calls overlap.
+**Cause.** Such a write is admitted when it reserves its later chunks, and its other steps must finish. The reservation named only the bytes from 1 MiB on.
 
-**Trigger:** plain use of the library. A write that crosses the offset 1 MiB.
+**Fix.** `ReserveChunks.first_chunk_length` names the rest, and the gate counts the unmapped blocks of the whole write. Appends already stated their whole length.
 
-**Effect:** its part below 1 MiB is never checked. Any such write can exceed the limit by up to 1 MiB. If its blocks beyond 1 MiB already hold data, as after a trailer
-was written first, it succeeds even in a project that is far above its limit. The script reaches 24 MiB with a limit of 4 MiB.
+**Rejected, by reasoning.** Starting `written_range` below 1 MiB needs no field. But a failed write would leave mapped blocks without data in the first chunk,
+which a recovery takes for a loss.
 
-**Cause, from reading:** FileWriter::reserve_chunks (src/client/data/file_writer.cc) starts written_range at kChunkSize, and estimate_project_growth
-(src/server/projects/quota_gate.cc) charges only that range. The first chunk's payload follows in a write_inode with a data epoch, which starts_write exempts from the
-quota.
+**Limit.** The first chunk is charged only by the write's last step, so each of several concurrent writes can still exceed the limit by up to 1 MiB.
 
-**Proposed fix:** send the write's true offset in ReserveChunks, and let estimate_project_growth count the unmapped blocks from there.
+**Test.** `write-across-first-chunk-exceeds-quota`.
 
-**Other places:** shoal_publish of over 1 MiB, and any other caller of FileWriter::modify_stripes with an offset below 1 MiB.
+## An old slot mismatch
 
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+Found by reading. A status whose slots do not add up, as during a move, delays a decision for at most 5 s. The gate forgot the start of that time only when a call
+saw a correct status. If none did before the next move, that move's wrong status was used at once. The time now starts again if no check saw the mismatch for 2 s
+and the layout has changed since. Age alone would make each sporadic call wait 5 s throughout an outage. No test shows this case.

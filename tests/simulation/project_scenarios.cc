@@ -449,6 +449,33 @@ void run_full_project(Simulation& simulation) {
   bed.finish_scenario();
 }
 
+// Each new leader of the set with the unlinked file starts its grace period again.
+void run_quota_wait_through_failovers(Simulation& simulation) {
+  ProjectTestBed bed(simulation, generate_cluster_options(simulation, 2, kNeverWideningThreshold));
+  pb::Project project;
+  project.set_max_bytes(kBlockSize);
+  const std::map<SetId, InodeId> directory_ids = bed.create_directory_per_set(bed.create_project(project));
+  const NewFile file{.content = Bytes(std::string("content"))};
+  const Location unlinked{directory_ids.at(1), "unlinked"};
+  bed.create_inode(unlinked, file);
+  bed.expect_success(bed.client->unlink(unlinked), "unlink");
+  std::optional<Result<Attributes>> created;
+  const auto create_file = [&]() -> Task<> {
+    created = co_await bed.client->create({directory_ids.at(1 + simulation.get_seed() % 2), "new"}, file);
+  };
+  TaskScope scope;
+  scope.spawn(create_file());
+  for (int index = 0; index < 3; ++index) {
+    bed.test_bed.get_cluster().find_leader(1)->machine.crash();
+    bed.test_bed.get_cluster().start_all_nodes();
+    simulation.run_for(20s);
+  }
+  simulation.run_until([&] { return created.has_value(); }, 1min);
+  expect_true(created.has_value(), "the create has not returned after the failovers");
+  expect_value(*created, "a create that fits once the unlinked file is freed");
+  bed.finish_scenario();
+}
+
 // The inode of a directory is created and removed by a resolution, which follows the call's return.
 void run_usage_after_return(Simulation& simulation) {
   ProjectTestBed bed(simulation, generate_cluster_options(simulation, 3, kNeverWideningThreshold));
@@ -473,6 +500,7 @@ const DirectedScenarios kScenarios{
     {"quota-overshoot", run_quota_overshoot},
     {"quota-without-home", run_quota_without_home},
     {"project-usage-after-return", run_usage_after_return},
+    {"quota-wait-through-failovers", run_quota_wait_through_failovers},
     {"full-project", run_full_project},
 };
 

@@ -72,6 +72,8 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     co_await sleep_for(context.loop, 5ms);
   const bool is_exact = check_pending_changes(leader, arrival_clock) == 0;
   SHOAL_CO_TRY(co_await serve_read(leader, call));
+  call.reply.response.mutable_project_usage()->set_removal_delay_ms(
+      leader.project_reporter.get_removal_delay() / 1ms);
   // A survey that lacks slots is repeated, and reported as incomplete in the end.
   if (!is_exact) call.reply.response.mutable_project_usage()->clear_slots();
   co_return {};

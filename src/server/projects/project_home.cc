@@ -20,7 +20,8 @@ Task<> ProjectHome::receive_report(const pb::ProjectUsageReport& report) {
   for (const pb::ProjectUsageRow& row : report.rows()) {
     Share& share = source.shares.try_emplace(row.project_id(), source.empty_share).first->second;
     if (report.timestamp() >= share.timestamp)
-      share = {row.usage(), report.slot_count(), report.timestamp(), context_.loop.now()};
+      share = {row.usage(), report.slot_count(), report.timestamp(), context_.loop.now(),
+               report.removal_delay_ms() * 1ms};
     if (sum_shares(row.project_id(), kNoSet).slot_count() != kSlotCount)
       max_age = std::min(max_age, kInconsistentShareAge);
   }
@@ -66,7 +67,8 @@ Task<> ProjectHome::poll_set(SetId set_id, Source& source) {
   const pb::ProjectUsageReport& report = reply.response.project_usage();
   source.silent_since.reset();
   source.polled_home_slots = home_slots;
-  source.empty_share = {{}, report.slot_count(), report.timestamp(), context_.loop.now()};
+  source.empty_share = {
+      {}, report.slot_count(), report.timestamp(), context_.loop.now(), report.removal_delay_ms() * 1ms};
   // A revival can lower a set's clock, so only the reports that may have overtaken the reply are kept.
   absl::erase_if(source.shares, [&](const auto& entry) {
     return entry.second.received_at < start_time || entry.second.timestamp <= report.timestamp();
@@ -88,6 +90,8 @@ pb::ProjectStatus ProjectHome::sum_shares(ProjectId project_id, SetId excluded_s
     if (listed == source.shares.end() && !source.polled_home_slots.contains(get_slot(project_id))) continue;
     const Share& share = listed == source.shares.end() ? source.empty_share : listed->second;
     status.set_slot_count(status.slot_count() + share.slot_count);
+    if (share.usage.unlinked_files() != 0 && context_.loop.now() < share.received_at + share.removal_delay)
+      status.set_has_postponed_removals(true);
     if (set_id != excluded_set_id) add_usage(*status.mutable_usage(), share.usage);
   }
   return status;

@@ -29,6 +29,7 @@ class ProjectHome {
     std::uint32_t slot_count = 0;
     Timestamp timestamp = 0;
     MonotonicTime received_at;
+    Duration removal_delay{};  // From `received_at`.
   };
 
   struct Source {

@@ -1,6 +1,7 @@
 #include "server/projects/project_reporter.h"
 
 #include "protocol/protocol_limits.h"
+#include "routing/call_age.h"
 
 namespace shoal {
 
@@ -61,6 +62,10 @@ void ProjectReporter::expire_status(ProjectId project_id) {
   project->second.is_answer_expired = true;
 }
 
+Duration ProjectReporter::get_removal_delay() const {
+  return std::max(term_start_time_ + kSpaceWaitTimeout - context_.loop.now(), Duration::zero());
+}
+
 Task<> ProjectReporter::run_reports() {
   while (true) {
     std::optional<Duration> timeout;
@@ -98,6 +103,7 @@ Task<> ProjectReporter::send_report(std::multimap<Slot, pb::ProjectUsageRow> row
   pb::ProjectUsageReport& report = *request.mutable_report_project_usage();
   report = make_empty_report(context_.state);
   report.set_needs_current_usage(needs_current_usage);
+  report.set_removal_delay_ms(get_removal_delay() / 1ms);
   const auto add_row = [](pb::SetRequest& home_request, const pb::ProjectUsageRow& row) {
     *home_request.mutable_report_project_usage()->add_rows() = row;
   };

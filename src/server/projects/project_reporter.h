@@ -40,6 +40,9 @@ class ProjectReporter {
   Task<pb::ProjectStatus> fetch_status(ProjectId project_id);
   // Discards the status, and the answer to a report in flight.
   void expire_status(ProjectId project_id);
+  // A new leader starts the grace periods again. Returns the time until it has freed the closed files that
+  // were unlinked before its term.
+  [[nodiscard]] Duration get_removal_delay() const;
 
  private:
   struct ProjectState {
@@ -55,6 +58,7 @@ class ProjectReporter {
   Task<> send_report(std::multimap<Slot, pb::ProjectUsageRow> rows, bool needs_current_usage);
 
   LeaderContext& context_;
+  MonotonicTime term_start_time_ = context_.loop.now();
   std::map<ProjectId, ProjectState> projects_;
   absl::btree_set<ProjectId> requested_ids_;
   Notifier requested_{context_.loop};
