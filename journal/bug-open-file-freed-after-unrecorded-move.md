@@ -9,7 +9,7 @@ while the destination counted the grace period from its acquisition of the slots
 **Fix.** The grace period of acquired slots starts when the layout records their move. A move that stays unrecorded for 4 s also marks
 the recorded uses of its slots as incomplete, which disables their early removal. Other slots are unaffected.
 
-**Cost.** Unlinked files of those slots keep their space while the source or the store is down.
+**Cost.** Unlinked files of those slots keep their space while the source is down and the move is unrecorded.
 
 **Open.** The controller learns of a move's end only from the source, so clients without the redirect wait for its return or revival.
 

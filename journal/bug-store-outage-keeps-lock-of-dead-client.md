@@ -1,23 +1,16 @@
-# `store-outage-keeps-lock-of-dead-client` (open)
+# An outage of the store kept dead clients' locks and unlinked files
 
-Found by a model that tested release 0.4.0 independently. While the configuration store is down, the locks of a dead client never expire in the slots of a move that has
-just finished.
+**Found by** a model that tested release 0.4.0 independently. The store lost its majority just before a move finished. In the moved slots, a dead client's lock
+then outlasted 60 s, and an empty project gave `EDQUOT`.
 
-**Promise:** locks "expire once a leader has seen no renewal for 15 s, at most about 4 s later", except while "the source of an unrecorded move of the file is down"
-(journal/specifications/posix.md). File I/O works while the store is down.
+**Cause.** Until the store has recorded a move, clients find the destination only through the source. So the destination counts no silence while the source is down.
+It took the source for down 2 s after its last batch, but a running source sends none once the move is transferred.
 
-**Trigger:** the store loses its majority during a rebalance, and a move finishes within the next 3 s. All storage servers keep running. A client later locks a moved file
-and is killed. Another client still cannot lock it after 60 s. With --control, the move is recorded before the store fails.
+**Fix.** `MoveSourceProber` asks the recorded owner of such slots for its assignments twice a second. An answer that names this set shows that clients are redirected.
 
-**Cause, from reading:** find_unrecorded_slots (src/server/gc/file_use_log.cc) takes the source for down 2 s after its last import batch. But a running source sends none
-in MOVE_PHASE_TRANSFERRED, where MoveSender::purge_batch only waits for the layout. LockExpirer::is_renewal_delayed then counts no silence.
+**Rejected, by reasoning.** The finder proposed that the source keep sending empty batches. Each is a log entry, and the source stops once its own layout has the move,
+although the destination's may not. A probe's reply carries that layout.
 
-**Proposed fix:** let the source keep sending its empty batch until the layout has recorded the move. Also count the silence of a holder that has reached the destination
-itself.
+**Cost.** A few reads for each move. Locks and unlinked files still stay while both the source and the store are down.
 
-**Same mistake:** GarbageCollector::may_be_open frees no unlinked file in those slots (store-outage-keeps-unlinked-files). A failed link between the store's leader and
-the source's leader leaves a move unrecorded too.
-
-**Repeated:** 3 of 3, control 0 of 1.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** `store-outage-keeps-lock-of-dead-client` and `store-outage-keeps-unlinked-files`.

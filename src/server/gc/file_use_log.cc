@@ -18,8 +18,7 @@ constexpr Duration kExpiryPeriod = 1s;
 // After a longer pause of the leader, renewals have not been received. An overdue proposal blocks them too,
 // and so can an unrecorded move.
 constexpr Duration kMaxPause = 5s;
-// The source of a move that waits for a voter sends a batch about once a second.
-constexpr Duration kSourceContactTimeout = 2s;
+constexpr Duration kSourceContactTimeout = 4 * MoveSourceProber::kProbePeriod;
 constexpr std::size_t kMaxUseCount = 262144;
 // Of all gaps together. With kMaxUseCount, it keeps an export below 8 MiB.
 constexpr std::size_t kMaxGapIntervalCount = kSlotCount;

@@ -14,6 +14,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/gc/move_source_prober.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
@@ -100,6 +101,7 @@ class FileUseLog {
   // Both are as of the last call of handle_applied_command that found new slots.
   std::optional<SlotMap> slot_map_;  // Absent until the set is initialized.
   Timestamp last_acquired_at_ = 0;
+  MoveSourceProber source_prober_{context_};
   TaskScope tasks_;
 };
 
