@@ -1,19 +1,12 @@
-# `failover-blocks-nonblocking-lock` (open)
+# A failover delayed `LOCK_NB` by up to 3 s
 
-Found by a model that tested release 0.4.0 independently. After a failover or planned stop, flock with LOCK_NB waits up to 3 s for a holder that is alive and connected.
+**Found by** a model that tested release 0.4.0 independently. After a leader's stop, `flock` with `LOCK_NB` took 1.2 to 2.9 s, although the holder had reached the new leader.
 
-**Promise:** "A leader fails: Its set serves again within 0.2 s if the process was killed (0.4 s if the set was idle)" (docs/guarantees.md). docs/limits.md lists no
-further delay of locks, and journal/specifications/posix.md has one only for a holder that "is out of contact".
+**Cause.** A leader polls the holder before it reports a conflict. `LockHolderPoller` kept its own table of connections, which only a renewal of the lock filled.
 
-**Trigger:** one mount holds a lock, the file's leader gets SIGTERM, and another mount tries the lock without blocking. With --control a follower is stopped instead.
+**Fix.** That table is gone. Polls use `HolderConnections`, which every request fills, and which a mount with a watched file also fills on the followers.
+`F_GETLK`, `F_SETLK` and the new owner of a slot take the same path.
 
-**Cause, from reading:** LockHolderPoller::poll_holder (src/server/locks/lock_holder_poller.cc) asks the holder before it reports a conflict, but learns its connection
-only from set_file_locks (SetLeader::handle_request). A new leader therefore sends no poll until the holder's next renewal, although HolderConnections knows the
-connection: the holder has the file open and renews its watch every second.
+**Limit.** A holder that has announced itself to no follower is still polled only after its next request, within 3 s.
 
-**Proposed fix:** push the poll through HolderConnections, and announce the successor to lock holders as to lease holders. The same mistake: F_GETLK and F_SETLK take this
-path too, and so does the new owner after a slot move.
-
-**Repeated:** 5 of 5 runs had a median above MAX_DELAY (1.2 to 2.9 s), control 0 of 5.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Test.** `failover-blocks-nonblocking-lock`.

@@ -5,27 +5,21 @@
 #include <set>
 
 #include "protocol/file_lock_rules.h"
-#include "rpc/message_codec.h"
 #include "state/namespace/file_locks.h"
 
 namespace shoal {
 namespace {
 
 constexpr Duration kPollRepeatPeriod = 250ms;
-// Longer than the interval between two renewals, from which a new leader learns a holder's connection.
+// Longer than the interval between two renewals, which show the connection of an unannounced holder.
 constexpr Duration kHolderTimeout = kFileLockTimeout / 3;
 
 }  // namespace
 
-void LockHolderPoller::record_contact(std::uint64_t session_id, ConnectionId connection_id) {
-  if (std::exchange(holders_[session_id], {.connection_id = connection_id}).connection_id != connection_id)
-    wake_polls(session_id, std::nullopt);
-}
-
-void LockHolderPoller::wake_polls(std::uint64_t session_id, std::optional<InodeId> inode_id) {
+void LockHolderPoller::wake_polls(std::uint64_t session_id, InodeId inode_id) {
   for (auto poll = polls_.lower_bound({session_id, 0});
        poll != polls_.end() && poll->first.first == session_id; ++poll) {
-    if (!inode_id || poll->second->inode_id == inode_id) poll->second->holder_answered.notify_all();
+    if (poll->second->inode_id == inode_id) poll->second->holder_answered.notify_all();
   }
 }
 
@@ -33,7 +27,7 @@ void LockHolderPoller::acknowledge_poll(std::uint64_t session_id,
                                         const pb::RecallAcknowledgement& acknowledgement) {
   const auto poll = polls_.extract({session_id, acknowledgement.recall_id()});
   if (!poll) return;
-  holders_[session_id].unanswered_since.reset();
+  record_contact(session_id);
   poll.mapped()->holder_answered.notify_all();
 }
 
@@ -69,11 +63,9 @@ Task<> LockHolderPoller::poll_holder(const pb::FindLockConflict& query, std::uin
   // A holder that renews without acknowledging must not block the query forever.
   const MonotonicTime deadline = loop.now() + kFileLockTimeout;
   do {
-    Holder& holder = holders_[session_id];
-    if (!holder.unanswered_since) holder.unanswered_since = loop.now();
-    if (loop.now() >= std::min(deadline, *holder.unanswered_since + kHolderTimeout)) co_return;
-    if (holder.connection_id != 0)
-      transport_.push(holder.connection_id, Service::kClient, encode_message(recall));
+    if (unanswered_times_.find(session_id) == nullptr) unanswered_times_[session_id] = loop.now();
+    if (loop.now() >= std::min(deadline, unanswered_times_[session_id] + kHolderTimeout)) co_return;
+    connections_.push_recall(recall);
     co_await poll.holder_answered.wait_for(kPollRepeatPeriod);
   } while (polls_.contains(poll_id) && find_holder(query) == session_id);
 }

@@ -5,33 +5,30 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "base/common/generation_cache.h"
+#include "server/leases/holder_connections.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
 
 class LockHolderPoller {
  public:
-  LockHolderPoller(LeaderContext& context, Transport& transport) : context_(context), transport_(transport) {}
+  LockHolderPoller(LeaderContext& context, HolderConnections& connections)
+      : context_(context), connections_(connections) {}
 
   // Call it for each request that changes or renews a session's locks.
-  void record_contact(std::uint64_t session_id, ConnectionId connection_id);
+  void record_contact(std::uint64_t session_id) { unanswered_times_.erase(session_id); }
   // Call it after a change of the session's locks. One that has closed the file may send no acknowledgement.
-  void wake_polls(std::uint64_t session_id, std::optional<InodeId> inode_id);
+  void wake_polls(std::uint64_t session_id, InodeId inode_id);
   void acknowledge_poll(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement);
   // Returns once `query` has no conflict, or one whose holder has acknowledged a poll or is out of contact.
   Task<> wait_for_releases(const pb::FindLockConflict& query);
 
  private:
-  // A forgotten holder is polled after its next renewal.
+  // A query waits anew for a forgotten holder.
   static constexpr std::size_t kMinHolderCount = 16384;
 
-  struct Holder {
-    ConnectionId connection_id = 0;
-    std::optional<MonotonicTime> unanswered_since;  // The first poll after its last request.
-  };
   struct Poll {
     InodeId inode_id = 0;
     Notifier holder_answered;
@@ -42,8 +39,9 @@ class LockHolderPoller {
   Task<> poll_holder(const pb::FindLockConflict& query, std::uint64_t session_id);
 
   LeaderContext& context_;
-  Transport& transport_;
-  GenerationCache<std::uint64_t, Holder> holders_{kMinHolderCount};
+  HolderConnections& connections_;
+  // By session: the first poll after its last request.
+  GenerationCache<std::uint64_t, MonotonicTime> unanswered_times_{kMinHolderCount};
   // The unacknowledged polls. Each belongs to its poll_holder.
   std::map<std::pair<std::uint64_t /*session_id*/, std::uint64_t /*recall_id*/>, Poll*> polls_;
 };

@@ -42,7 +42,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
           [&transport](ConnectionId connection_id) {
             return transport.describe_connection(connection_id).has_value();
           }),
-      lock_holders(context, transport),
+      lock_holders(context, connections),
       move_sender(context, leases, watches, short_leases, file_uses, directory_times) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
@@ -74,8 +74,7 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
   if (call.request.has_renew_handles()) record_handle_renewal(call);
   std::optional<LockExpirer::Renewal> lock_renewal;
   if (call.request.set_file_locks().was_holding()) lock_renewal.emplace(lock_expirer, call.request);
-  if (call.request.has_set_file_locks())
-    lock_holders.record_contact(call.request.retry_id().session_id(), call.connection_id);
+  if (call.request.has_set_file_locks()) lock_holders.record_contact(call.request.retry_id().session_id());
   if (call.request.has_renew_page_lease()) page_leases.start_renewal(call.request.page_lease_id());
   const absl::Cleanup finish_page_renewal = [&] {
     if (call.request.has_renew_page_lease()) page_leases.finish_renewal(call.request.page_lease_id());
