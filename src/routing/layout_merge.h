@@ -16,6 +16,10 @@ inline void merge_received_layout(Transport& transport, VolumeLayout& layout, co
       transport.prepare_address(server.address());
   }
   layout.merge(delta);
+  for (const pb::ReplicaSet& replica_set : delta.replica_sets()) {
+    if (layout.is_removed(replica_set.id()))
+      layout.record_removal_time(replica_set.id(), transport.get_loop().now());
+  }
 }
 
 }  // namespace shoal
