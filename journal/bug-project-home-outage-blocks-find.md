@@ -1,20 +1,18 @@
-# `project-home-outage-blocks-find` (open)
+# `find` waited for a project's home
 
-Found by a model that tested release 0.4.0 independently. A job works in a directory of a project, and all its records are on a healthy set. The project's home set fails.
+**Found by** a model that tested release 0.4.0 independently. With a project's home down, `find .` in a directory of a healthy set waited for `request_timeout`, while `ls` and `cat` worked.
 
-**Promise:** while one set is down, only "calls on its names, inodes and chunks, and paths through its directories" wait, and "calls on all other files" continue
-(docs/guarantees.md). docs/projects.md adds only that growth waits for it.
+**Cause.** `find`, `du` and `rm -r` call `fstatfs` for the file system's type, and every `statfs` in a project asked its home for the limits.
 
-**Trigger:** the job runs `find .`. As du, rm -r, chmod -R and tail -f do, it calls fstatfs to learn the file system's type. That waits for the home until request_timeout
-(5 min), although this project has no quota. `ls` and `cat` work. With --control, the project's home is the healthy set, and the other set fails.
+**Fix.** The session keeps each project's last status. `statfs` uses it if the home has not answered for 2 s and is unreachable, or the volume's figures if it has none.
+FUSE does not say which fields the caller needs, so failing the call would fail `find` too.
 
-**Cause, from reading:** Client::get_capacity (src/client/projects.cc) asks the home for the limits with Router::call_slot, at every statfs and without a short timeout.
+**Wrong guess.** That was only the first cause. `find` ends with an `fchdir` to its working directory, which verifies the whole path for `getcwd`, and so waited for the home too.
+That verification now skips an unreachable set after 2 s if a process already works in or below the directory. Such a process's `getcwd` gives the same path without any request.
+The path is outdated only if the mount has missed a rename just before the outage.
 
-**Proposed fix:** keep each project's last status. If the home does not answer within a second, use that or the volume's figures, as the volume's figures do for a set
-that is down.
+**Rejected, by reasoning.** A timeout alone would give old figures for a home that is only slow.
 
-**Same mistake:** none found. With any set down, the first statfs also took 3 to 4 s, outside projects too.
+**Cost.** Each such `statfs` takes 2 s. A mount's first `df` in the project then shows no quota. Growth waits for the home anyway.
 
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Test.** `project-home-outage-blocks-find`.

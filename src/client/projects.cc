@@ -6,6 +6,33 @@
 #include "client/session.h"
 
 namespace shoal {
+namespace {
+
+// Longer than an election.
+constexpr Duration kMinHomeWait = 2s;
+
+// While the project's home is unreachable, returns its last answer, or fails with kNotFound without one.
+Task<Result<pb::ProjectStatus>> get_recent_project(Client& client, Session& session, ProjectId project_id) {
+  std::optional<Result<pb::ProjectStatus>> status;
+  Notifier answered(session.get_loop());
+  const auto ask_home = [&]() -> Task<> {
+    status = co_await client.get_project(project_id);
+    answered.notify_all();
+  };
+  TaskScope request;
+  request.spawn(ask_home());
+  while (!status) {
+    co_await answered.wait_for(kMinHomeWait);
+    if (status || !session.router.is_unreachable(session.router.find_owner(get_slot(project_id)))) continue;
+    const pb::ProjectStatus* last_status = session.last_project_statuses.find(project_id);
+    if (last_status == nullptr) co_return ErrorCode::kNotFound;
+    co_return *last_status;
+  }
+  if (*status) session.last_project_statuses[project_id] = **status;
+  co_return *std::move(status);
+}
+
+}  // namespace
 
 InodeId Client::get_root_id() const { return session_->root_id; }
 
@@ -54,7 +81,7 @@ Task<Result<Capacity>> Client::get_capacity(InodeId inode_id) {
   const Result<Attributes> inode = co_await get_permissions(inode_id);
   if (inode.code() == ErrorCode::kNotFound || (inode && inode->project_id == kNoProject)) co_return capacity;
   SHOAL_CO_TRY(inode);
-  const Result<pb::ProjectStatus> status = co_await get_project(inode->project_id);
+  const Result<pb::ProjectStatus> status = co_await get_recent_project(*this, *session_, inode->project_id);
   if (status.code() == ErrorCode::kNotFound) co_return capacity;
   SHOAL_CO_TRY(status);
   pb::VolumeUsage& usage = capacity.usage;
