@@ -6,7 +6,7 @@ Found by comparing the documents with those of `7691dfe`. Each test is expected 
 |---|---|---|---|
 | D2, F5 | The other users of a dead host's mapping get `SIGBUS` | Open. [Continuing lost commits](bug-fence-loses-sqlite-commit.md), and the servers cannot know what the host had stored | `dead-host-kills-users-of-mapping` |
 | N8 | A move waits while a member of its destination is down | Open. Otherwise the source deletes three copies while only two exist | `degraded-destination-delays-move` |
-| F12 | A paused waiter loses its turn after 5 s; in `7691dfe` after 0.5 s | Open. A paused waiter looks like a cut-off one, which V3 lets delay others only briefly | `paused-waiter-loses-turn` |
+| F12 | A paused waiter loses its turn after 5 s; in `7691dfe` after 0.5 s | [Fixed](bug-paused-waiter-loses-turn.md) | `paused-waiter-loses-turn` |
 | F3 | An asynchronous or untraceable write with `RWF_NOAPPEND` at the kernel's end of the file is appended | Open. The kernel's request equals that of an append. The result differs only if another mount changes the size during the call | `untraceable-noappend-write-appends` |
 | N6 | `stat` of a wide directory waits for every set. So does a file whose `link` or `unlink` a failed set was deciding | A limit. The exact time and the link count are records of that set, and V1 forbids a guess | `wide-directory-mtime-lags` requires the wait |
 | V1 | `st_nlink` of a directory is 1 beside an undecided rename | A limit. The value means "unknown" | |

@@ -5,14 +5,15 @@
 namespace shoal {
 namespace {
 
-// The waiters behind a removed one advance, so their yield timeout starts again.
-void remove_waiters(auto& queue, MonotonicTime now, const auto& is_removed) {
-  const auto first = std::ranges::find_if(queue, is_removed);
-  for (auto waiter = first; waiter != queue.end(); ++waiter) {
-    waiter->yield_start_time = now;
-    if (waiter->reply && is_removed(*waiter)) waiter->reply->set_value(false);
+// Makes the waiters that satisfy `is_leaving` absent. Those behind one advance, so their yield timeout starts
+// again.
+void mark_absent(auto& queue, MonotonicTime now, const auto& is_leaving) {
+  bool has_advanced = false;
+  for (auto& waiter : queue) {
+    if (!waiter.is_absent && is_leaving(waiter)) waiter.is_absent = has_advanced = true;
+    if (waiter.is_absent && waiter.reply) waiter.send_reply(false, now);
+    if (has_advanced) waiter.yield_start_time = now;
   }
-  queue.erase(std::remove_if(first, queue.end(), is_removed), queue.end());
 }
 
 }  // namespace
@@ -40,6 +41,7 @@ bool LockQueues::Waiter::find_blocking_session(const LocksBySession& held_locks)
 void LockQueues::Waiter::send_reply(bool may_try_lock, MonotonicTime now) {
   if (reply) reply->set_value(may_try_lock);
   reply.reset();
+  has_turn = may_try_lock;
   last_message_time = now;
 }
 
@@ -51,12 +53,13 @@ Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query, Connec
   auto waiter = std::ranges::find_if(
       queue, [&](const Waiter& other) { return other.is_waiting_for(query.session_id(), query.lock()); });
   if (waiter == queue.end()) {
-    if (queue.size() == kMaxWaiterCount) {
+    if (queue.size() == kMaxWaiterCount && std::erase_if(queue, std::mem_fn(&Waiter::is_absent)) == 0) {
       reply.set_value(false);
       return reply.get_future();
     }
-    waiter = queue.insert(waiter, Waiter{.session_id = query.session_id(), .yield_start_time = now});
+    waiter = queue.insert(queue.end(), Waiter{.session_id = query.session_id(), .yield_start_time = now});
   }
+  if (waiter->is_absent) waiter = restore_waiter(queue, waiter, now);
   waiter->send_reply(false, now);
   waiter->lock = query.lock();
   waiter->bypasses_queue = query.bypasses_queue();
@@ -66,6 +69,16 @@ Future<bool> LockQueues::wait_for_turn(const pb::FindLockConflict& query, Connec
   return reply.get_future();
 }
 
+LockQueues::Queue::iterator LockQueues::restore_waiter(Queue& queue, Queue::iterator waiter,
+                                                       MonotonicTime now) {
+  waiter->is_absent = false;
+  waiter->yield_start_time = now;
+  const auto end = std::find_if(queue.rbegin(), std::reverse_iterator(waiter + 1), [&](const Waiter& later) {
+                     return later.has_turn && !later.is_absent && are_conflicting(later.lock, waiter->lock);
+                   }).base();
+  return std::rotate(waiter, waiter + 1, end);
+}
+
 void LockQueues::check_waiter(Queue::iterator first, Queue::iterator waiter, const LocksBySession& held_locks,
                               MonotonicTime now) {
   waiter->is_blocked = waiter->find_blocking_session(held_locks);
@@ -73,7 +86,8 @@ void LockQueues::check_waiter(Queue::iterator first, Queue::iterator waiter, con
   if (!waiter->reply) return;
   const bool yields_to_blocked = now - waiter->yield_start_time < kYieldTimeout;
   const auto has_priority = [&](const Waiter& earlier) {
-    return (yields_to_blocked || !earlier.is_blocked) && are_conflicting(earlier.lock, waiter->lock);
+    return !earlier.is_absent && (yields_to_blocked || !earlier.is_blocked) &&
+           are_conflicting(earlier.lock, waiter->lock);
   };
   const bool has_turn =
       !waiter->is_blocked && (waiter->bypasses_queue || std::none_of(first, waiter, has_priority));
@@ -91,13 +105,19 @@ void LockQueues::wake_waiters(InodeId inode_id) {
   if (position == queues_.end()) return;
   Queue& queue = position->second;
   const MonotonicTime now = loop_.now();
-  remove_waiters(queue, now, [&](const Waiter& waiter) { return has_timed_out(waiter, now); });
-  if (queue.empty()) return;
+  mark_absent(queue, now, [&](const Waiter& waiter) { return has_timed_out(waiter, now); });
+  std::erase_if(queue, [&](const Waiter& waiter) {
+    return waiter.is_absent && now - waiter.last_message_time >= kAbsentWaiterTimeout;
+  });
+  if (std::ranges::all_of(queue, &Waiter::is_absent)) return;
   const LocksBySession held_locks = list_locks_(inode_id);
-  const auto first_exclusive = std::ranges::find_if(queue, &pb::FileLock::is_exclusive, &Waiter::lock);
-  for (auto waiter = queue.begin(); waiter != queue.end(); ++waiter) {
-    check_waiter(waiter->lock.is_exclusive() ? queue.begin() : std::min(first_exclusive, waiter), waiter,
-                 held_locks, now);
+  const auto first = std::ranges::find(queue, false, &Waiter::is_absent);
+  const auto first_exclusive = std::ranges::find_if(
+      queue, [](const Waiter& waiter) { return !waiter.is_absent && waiter.lock.is_exclusive(); });
+  for (auto waiter = first; waiter != queue.end(); ++waiter) {
+    if (waiter->is_absent) continue;
+    check_waiter(waiter->lock.is_exclusive() ? first : std::min(first_exclusive, waiter), waiter, held_locks,
+                 now);
   }
 }
 
@@ -111,8 +131,9 @@ Task<> LockQueues::check_queues() {
 
 void LockQueues::remove_waiter(InodeId inode_id, std::uint64_t session_id, const pb::FileLock& lock) {
   if (const auto queue = queues_.find(inode_id); queue != queues_.end()) {
-    remove_waiters(queue->second, loop_.now(),
-                   [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); });
+    const auto is_removed = [&](const Waiter& waiter) { return waiter.is_waiting_for(session_id, lock); };
+    mark_absent(queue->second, loop_.now(), is_removed);
+    std::erase_if(queue->second, is_removed);
   }
 }
 

@@ -19,11 +19,13 @@ class LockQueues {
  public:
   // Below the timeout of a client's first attempt.
   static constexpr Duration kMaxHoldDuration = 2s;
-  // A waiter that neither repeats its request nor takes the lock this long after an answer loses its
-  // position. It covers a slow link, and bounds the delay by a waiter that is paused or cut off.
+  // A waiter that neither repeats its request nor takes the lock this long after an answer is absent, and
+  // delays nobody. It covers a slow link, and bounds the delay by a waiter that is paused or cut off.
   static constexpr Duration kConnectedWaiterTimeout = kFileLockTimeout / 3;
   // The same once its connection has closed, which suggests that its process has ended.
   static constexpr Duration kWaiterTimeout = 5 * kMaxLockPollInterval;
+  // An absent waiter that returns within this time has its position again, behind those that have their turn.
+  static constexpr Duration kAbsentWaiterTimeout = 5min;
   // An earlier waiter may wait for a holder that waits for a later one, so yielding to it must end.
   static constexpr Duration kYieldTimeout = 1s;
   // Of the checks for these timeouts, for expired locks and for slots that have moved.
@@ -48,6 +50,8 @@ class LockQueues {
     ConnectionId connection_id = 0;
     pb::FileLock lock;
     bool bypasses_queue = false;
+    bool is_absent = false;
+    bool has_turn = false;                  // According to the last reply.
     bool is_blocked = false;                // By a held lock, when it was last checked.
     std::optional<Promise<bool>> reply;     // Present while its request is held.
     MonotonicTime last_message_time;        // Of the held request, or else of the last reply.
@@ -64,6 +68,8 @@ class LockQueues {
   // Answers the held request of `waiter` if that is due. No waiter before `first` may conflict with it.
   static void check_waiter(Queue::iterator first, Queue::iterator waiter, const LocksBySession& held_locks,
                            MonotonicTime now);
+  // Returns the new position of `waiter`, which is no longer absent.
+  static Queue::iterator restore_waiter(Queue& queue, Queue::iterator waiter, MonotonicTime now);
   [[nodiscard]] bool has_timed_out(const Waiter& waiter, MonotonicTime now) const;
   Task<> check_queues();
 

@@ -111,6 +111,16 @@ TEST_F(LockQueuesTest, AConnectedWaiterKeepsItsTurnUntilItsTimeout) {
   EXPECT_EQ(describe_replies(), "TRT");
 }
 
+TEST_F(LockQueuesTest, AnAbsentWaiterReturnsBehindOnlyTheWaiterThatHasItsTurn) {
+  for (const std::uint64_t session_id : {1, 2, 3}) send_request(make_query(session_id, true));
+  simulation_.run_for(LockQueues::kWaiterTimeout + LockQueues::kCheckPeriod);
+  send_request(make_query(1, true));
+  EXPECT_EQ(describe_replies(), "TT--");
+  grant_lock(make_query(2, true));
+  release_locks();
+  EXPECT_EQ(describe_replies(), "TT-T");
+}
+
 TEST_F(LockQueuesTest, OnlyTheOwnerOfALockBypassesTheQueue) {
   grant_lock(make_query(1, false));
   pb::FindLockConflict other_owner = make_query(1, true);
