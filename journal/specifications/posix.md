@@ -43,6 +43,7 @@ every server. Taking or releasing one costs a commit.
 
 - A mount renews its locks every 3 s. They expire once a leader has seen no renewal for 15 s, at most about 4 s later.
   Time in which a renewal waits at the leader does not count, nor time in which the source of an unrecorded move of the file is down.
+  A queue of over 3 s [lengthens the timeout](architecture.md#overload).
 - After an expiry, reads, writes, truncations, `fsync` and new locks on that file fail with `EIO` on that mount, until each former
   holder has unlocked or closed it. Its unlock fails with `EIO` too. Page faults raise `SIGBUS`, and unsynced stores are discarded.
 - The writes that the mount had in progress take effect before the next lock is granted, or never. For a file beyond
@@ -53,7 +54,7 @@ every server. Taking or releasing one costs a commit.
   A deadlock is not detected: there is no `EDEADLK`.
 - Order never keeps a free lock from a caller that does not block or that already has a lock on the file. Others yield to
   an earlier, blocked waiter for at most 1 s, so only shared locks that are held longer can starve an exclusive one.
-  A waiter that is paused or cut off loses its turn after 5 s.
+  A waiter that is paused or cut off for 5 s delays nobody, and has its position again if it returns within 5 minutes.
 - `F_GETLK` reports process id 0 for a lock of another mount, and never -1 for an OFD lock.
 - A lock refuses nobody once its last `close` has returned. So before a call reports a conflict with another mount, the leader
   asks that mount. If it is out of contact, the first such calls take 5 s. If read-ahead of a single page waits longer than that for a set,
@@ -182,7 +183,7 @@ It reaches them through the [proxies](caching.md#lease-proxies) that have read t
 A rename to another parent also asks them before its commit, and queues behind their renames if they have a working directory in it.
 Each of them reads `/proc` to find its host's working directories and mount points. A mount that has used a directory in the last 15 s also does that once, for every thread.
 
-A call relative to a directory whose parent has changed waits until the mount has followed the rename. `chdir` and `fchdir` verify the whole path. Other renames and outages delay it, for at most `request_timeout`.
+A call relative to a directory whose parent has changed waits until the mount has followed the rename. `chdir` and `fchdir` verify the whole path. Other renames and outages delay it, for at most `request_timeout`. If a process on the host already works in or below the directory, a set that is down delays it by only 2 s, and its part of the path stays as last verified.
 
 ### Limits of moved directories
 

@@ -23,7 +23,7 @@ every 30 s of use. A new leader therefore needs no handshakes from frequent user
 | A call's timeout passes | It fails with `kTimeout` about 20 ms later. The connection stays open |
 | The bulk or stream channel is still transferring messages | The timeouts of its calls restart, for up to a minute, so that a saturated link carries no repeated call. That ends for a call once one that started after its timeout is answered |
 | An answer is owed and nothing arrives | The connecting side sends one keepalive within 500 ms, and closes the connection after 2 s without an answer. A slow handler does not cause this, since the transport answers keepalives itself |
-| The same, while a request or probe to a leader waits on the default connection | The 2 s become 4 times the last silence, up to 32 s, and fall again with a quicker reply. A handshake has the same timeout, and a repeated one first waits a random time of up to 2 s. While the peer's host acknowledges every byte, the timeout is at least 16 s |
+| The same, while a request or probe to a leader waits on the default connection | The 2 s become 4 times the last silence, up to 22 s, and fall again with a quicker reply. A handshake has the same timeout, and a repeated one first waits a random time of up to 1.25 s. While the peer's host acknowledges every byte, the timeout is at least 16 s |
 | The timeout of such a request passes | It keeps waiting, for up to a minute, until a later call on its connection is answered. That call's round trip is added to its timeout. So a late reply counts, and a queue gets no repeated request |
 | Calls wait and the peer answers keepalives | The time between keepalives grows with the wait, up to 8 s |
 | TCP does not connect within 1 s, the peer's host is silent for 2 s during the handshake, or the handshake takes 30 s | The attempt fails |

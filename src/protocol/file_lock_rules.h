@@ -12,6 +12,7 @@ namespace shoal {
 
 // A session's locks on an inode expire once a leader has seen no renewal for this long.
 constexpr Duration kFileLockTimeout = 15s;
+constexpr Duration kLockRenewalPeriod = kFileLockTimeout / 5;
 constexpr Duration kMaxLockPollInterval = 100ms;
 // Of one session on one inode.
 constexpr int kMaxFileLockCount = 4096;

@@ -26,8 +26,11 @@ constexpr Duration kHeartbeatReconnectInterval = 500ms;
 constexpr int kSilenceTimeoutInDelays = 4;
 // As multiples of TcpTransportOptions::silence_timeout: its limit, and its minimum while the peer's host
 // acknowledges. The path then works, and a new connection would reach the same slow process.
-constexpr int kMaxSilenceTimeoutFactor = 16;
+// After an outage, TCP's next retransmission can be as late again. So the limit and the delay of the next
+// connection must not exceed kMaxHolderOutage + kMaxRenewalRetryDelay together.
+constexpr int kMaxSilenceTimeoutFactor = 11;
 constexpr int kAcknowledgedSilenceTimeoutFactor = 8;
+constexpr int kReconnectDelayDivisor = 16;
 
 }  // namespace
 
@@ -203,7 +206,7 @@ void OutboundLink::raise_silence_timeout(Duration delay) {
 // The first replacement is not delayed.
 void OutboundLink::back_off_after_silence() {
   const Duration timeout = get_silence_timeout();
-  const Duration max_delay = (timeout - context_.options.silence_timeout) / kMaxSilenceTimeoutFactor;
+  const Duration max_delay = (timeout - context_.options.silence_timeout) / kReconnectDelayDivisor;
   next_connect_time_ =
       std::max(next_connect_time_, context_.loop.now() + generate_jitter(context_.loop, max_delay));
   raise_silence_timeout(timeout);

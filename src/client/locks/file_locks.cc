@@ -7,7 +7,6 @@
 namespace shoal {
 namespace {
 
-constexpr Duration kRenewalPeriod = kFileLockTimeout / 5;
 constexpr Duration kLocalLockTimeout = kFileLockTimeout * (100 - kMaxClockRateErrorPercent) / 100;
 constexpr Duration kMinPollInterval = 200us;
 constexpr Duration kFirstInterruptCheckDelay = 4ms;
@@ -305,7 +304,7 @@ void FileLocks::handle_expiry() {
 }
 
 Task<Status> FileLocks::renew_if_due() {
-  if (has_expired_ || locks_.empty() || loop_.now() - renewed_at_ < kRenewalPeriod / 2) co_return {};
+  if (has_expired_ || locks_.empty() || loop_.now() - renewed_at_ < kLockRenewalPeriod / 2) co_return {};
   co_return co_await send_locks(locks_, grant_->id);
 }
 
@@ -347,7 +346,7 @@ Task<Status> FileLocks::send_locks(FileLockList locks, std::uint64_t grant_id, c
 
 Task<> FileLocks::renew_periodically() {
   while (true) {
-    co_await sleep_for(loop_, kRenewalPeriod);
+    co_await sleep_for(loop_, kLockRenewalPeriod);
     static_cast<void>(co_await run_change(renew_if_due()));
   }
 }

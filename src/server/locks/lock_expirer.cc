@@ -13,12 +13,16 @@ constexpr Duration kScanPeriod = 1s;
 // A paused leader receives no renewals, so a longer interval between two scans does not count.
 constexpr Duration kMaxCountedInterval = 2 * kScanPeriod;
 // A dead client's locks must expire even if the overload never ends.
-constexpr int kOverloadedTimeDivisor = 8;
-// The seconds before each overload is confirmed have counted in full.
-constexpr Duration kOverloadedLockTimeout = 2 * kFileLockTimeout;
+constexpr Duration kMaxLockTimeout = 4min;
+// A renewal passes the queue on a connection that its sender then closes, twice in a handshake, and again.
+constexpr int kQueuePassCount = 4;
 // Longer than the period of renewals, so that nothing is logged about a live holder.
 constexpr Duration kOverdueAge = kFileLockTimeout / 4;
 constexpr std::size_t kBatchKeyCount = 256;
+
+Duration compute_lock_timeout(Duration queue_delay) {
+  return std::clamp(kLockRenewalPeriod + kQueuePassCount * queue_delay, kFileLockTimeout, kMaxLockTimeout);
+}
 
 }  // namespace
 
@@ -29,7 +33,7 @@ LockExpirer::Renewal::Renewal(LockExpirer& expirer, const pb::SetRequest& reques
   expirer.renewed_keys_.insert(make_locks_key(request.set_file_locks().inode_id(), position_->first));
 }
 
-LockExpirer::LockExpirer(LeaderContext& context, const OverloadDetector& overload)
+LockExpirer::LockExpirer(LeaderContext& context, OverloadDetector& overload)
     : context_(context), overload_(overload) {
   tasks_.spawn(scan_periodically());
 }
@@ -49,39 +53,42 @@ bool LockExpirer::is_renewal_delayed(std::string_view key, MonotonicTime start_t
   return oldest != pending_renewals_.end() && *oldest <= std::pair(session_id, start_time);
 }
 
-Duration LockExpirer::observe_record(std::string_view key, const pb::HeldFileLocks& record,
-                                     const Scan& scan) {
-  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms};
+LockExpirer::Observation LockExpirer::observe_record(std::string_view key, const pb::HeldFileLocks& record,
+                                                     const Scan& scan) {
+  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms, scan.lock_timeout};
   if (scan.renewed_keys.contains(std::string(key))) {
     current.silence = {};
   } else if (const auto last = scan.previous_observations.find(std::string(key));
              last != scan.previous_observations.end() && last->second.renewed_at == current.renewed_at) {
     current.silence = last->second.silence;
+    current.timeout = std::max(current.timeout, last->second.timeout);
     if (!is_renewal_delayed(key, last->second.time, scan))
-      current.silence += std::min(current.time - last->second.time, kMaxCountedInterval) /
-                         (overload_.is_overloaded() ? kOverloadedTimeDivisor : 1);
+      current.silence += std::min(current.time - last->second.time, kMaxCountedInterval);
   }
   observations_.emplace(std::string(key), current);
-  return current.silence;
+  return current;
 }
 
 // The next scan repeats a proposal that fails.
 Task<> LockExpirer::scan_records() {
   Scan scan{.previous_observations = std::exchange(observations_, {}),
-            .renewed_keys = std::exchange(renewed_keys_, {})};
+            .renewed_keys = std::exchange(renewed_keys_, {}),
+            .lock_timeout = compute_lock_timeout(overload_.take_max_delay())};
   for (const auto& [epoch, slots] : find_unrecorded_slots(context_)) scan.unrecorded_slots.add(slots);
   for (std::optional<std::string> cursor = ""; cursor;) {
     pb::SetCommand silences;
     pb::SetCommand expiry;
     std::size_t key_count = 0;
-    const Duration lock_timeout = overload_.is_overloaded() ? kOverloadedLockTimeout : kFileLockTimeout;
     const auto visit_record = [&](std::string_view key, std::string_view value) {
       const auto record = parse_record<pb::HeldFileLocks>(value);
-      const Duration silence = observe_record(key, record, scan);
-      if (silence >= (record.locks().empty() ? kRetryRetention : lock_timeout)) {
+      const Observation observation = observe_record(key, record, scan);
+      const Duration silence = observation.silence;
+      // A successor would compare a logged silence with kFileLockTimeout.
+      const bool may_log_silence = !record.locks().empty() && observation.timeout == kFileLockTimeout;
+      if (silence >= (record.locks().empty() ? kRetryRetention : observation.timeout)) {
         expiry.mutable_expire_file_locks()->add_keys(std::string(key));
         expiry.mutable_expire_file_locks()->set_deadline(context_.state.get_clock());
-      } else if (!record.locks().empty() && silence > record.silence_ms() * 1ms &&
+      } else if (may_log_silence && silence > record.silence_ms() * 1ms &&
                  context_.estimate_age(record.renewed_at()) >= kOverdueAge) {
         add_silence(silences, key, record.renewed_at(), silence);
       }

@@ -2,7 +2,7 @@
 // Only time in which a leader ran counts, so a lock survives an outage of its set. The count of an overdue
 // record is logged, so a failover or a handoff does not start it again.
 // Nor does time count in which the set delays a holder's renewal, or the holder may not know the slot's
-// owner. Time in which the leader is overloaded counts in part, since renewals wait in its queue.
+// owner. The timeout grows only if the leader's queue is so long that a live holder's renewal may be in it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -34,13 +34,14 @@ class LockExpirer {
     PendingRenewalSet::iterator position_;
   };
 
-  LockExpirer(LeaderContext& context, const OverloadDetector& overload);
+  LockExpirer(LeaderContext& context, OverloadDetector& overload);
 
  private:
   struct Observation {
     Timestamp renewed_at = 0;
     MonotonicTime time;
     Duration silence{};
+    Duration timeout{};  // For the longest queue during `silence`.
   };
   using ObservationMap = absl::flat_hash_map<std::string, Observation>;
 
@@ -48,6 +49,7 @@ class LockExpirer {
     ObservationMap previous_observations;
     absl::flat_hash_set<std::string> renewed_keys;
     SlotSet unrecorded_slots;
+    Duration lock_timeout{};
   };
 
   Task<> scan_periodically();
@@ -55,11 +57,10 @@ class LockExpirer {
   // True if the cluster, not the holder, may have delayed the renewal of `key` ever since `start_time`.
   [[nodiscard]] bool is_renewal_delayed(std::string_view key, MonotonicTime start_time,
                                         const Scan& scan) const;
-  // Returns the silence of `record`.
-  Duration observe_record(std::string_view key, const pb::HeldFileLocks& record, const Scan& scan);
+  Observation observe_record(std::string_view key, const pb::HeldFileLocks& record, const Scan& scan);
 
   LeaderContext& context_;
-  const OverloadDetector& overload_;
+  OverloadDetector& overload_;
   ObservationMap observations_;
   absl::flat_hash_set<std::string> renewed_keys_;  // Since the start of the last scan.
   PendingRenewalSet pending_renewals_;

@@ -21,6 +21,14 @@ void OverloadDetector::record_request(ConnectionId connection_id, const pb::SetR
   const Duration delay(time.time_ns() - std::clamp<std::int64_t>(expected_time.time_ns(), 0, time.time_ns()));
   for (LatePeriod* period : {&queue_, &overload_})
     period->record_request(connection_id, delay, MonotonicTime(Duration(time.time_ns())));
+  max_delay_ = std::max(max_delay_, delay);
+  last_expected_time_ = context_.loop.now() - delay;
+}
+
+Duration OverloadDetector::take_max_delay() {
+  const Duration max_delay =
+      std::max(std::exchange(max_delay_, {}), context_.loop.now() - last_expected_time_);
+  return is_overloaded() ? max_delay : Duration::zero();
 }
 
 void OverloadDetector::LatePeriod::record_request(ConnectionId connection_id, Duration delay,

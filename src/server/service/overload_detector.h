@@ -17,6 +17,9 @@ class OverloadDetector {
   [[nodiscard]] bool has_queue() const { return queue_.is_confirmed(context_.loop.now()); }
   // True once most requests have been over a second late for some seconds.
   [[nodiscard]] bool is_overloaded() const { return overload_.is_confirmed(context_.loop.now()); }
+  // Returns the longest delay of a request since the previous call, or 0 without an overload. Without
+  // any request, the queue may hold only handshakes and probes, so the time since the last one is added.
+  Duration take_max_delay();
 
  private:
   // A period in which most requests are late.
@@ -47,6 +50,8 @@ class OverloadDetector {
   const LeaderContext& context_;
   LatePeriod queue_;
   LatePeriod overload_;
+  Duration max_delay_{};
+  MonotonicTime last_expected_time_;  // When the last request would have arrived without a queue.
 };
 
 }  // namespace shoal
