@@ -58,6 +58,8 @@
 
 ## Confirmations
 
+A confirmation now starts a recovery [only on evidence of a loss](bug-lossless-confirmation-starts-recovery.md).
+
 Applying an uncertain election fences the set, like a revival. The controller starts a recovery for each election that the set's record lacks,
 and only the fence of a later incarnation ends that wait. `confirmation-splits-rename` gave `EIO` before, and passes.
 

@@ -147,6 +147,9 @@ that may reach beyond the winner's log. The winner may then lack acknowledged en
 the set skip 2^32 to 2^33 ids. The membership keeps the last 16 such records, and the configuration store keeps those of a drained set.
 A confirmation also raises the member's term by 2^20 plus the tenths of a second since 1970, past the terms that a restored disk has forgotten.
 
+Every reply of a leader names its log position, and other sets log that before anything that depends on it. After an uncertain election, every set compares those
+positions with the end of the winner's log. Only a later one of an earlier term [starts a recovery](../bug-lossless-confirmation-starts-recovery.md).
+
 A member whose log has later entries of an earlier term copies them to a file before it is truncated, rebuilt or erased.
 [The status warns](../../docs/recovery.md#confirm-disks-after-a-reboot) while that file exists. If the member knows that one was committed, it has also diverged.
 

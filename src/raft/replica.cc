@@ -216,9 +216,12 @@ std::uint64_t Replica::get_revival_version() const {
   return node_->memberships.get_latest().revival_version();
 }
 
-bool Replica::has_uncertain_election() const {
-  return !node_->memberships.get_latest().uncertain_elections().empty();
+std::uint64_t Replica::get_uncertain_election_term() const {
+  const auto& elections = node_->memberships.get_latest().uncertain_elections();
+  return elections.empty() ? 0 : elections.rbegin()->term();
 }
+
+std::uint64_t Replica::get_last_index() const { return node_->engine.get_last_index(); }
 
 std::uint64_t Replica::get_commit_index() const { return node_->applier.get_commit_index(); }
 

@@ -116,7 +116,8 @@ class Replica final : public ReplicatedLog {
   void end_retention_before(LogIndex index) override;
   [[nodiscard]] double get_available_fraction() const override;
   [[nodiscard]] std::uint64_t get_revival_version() const override;
-  [[nodiscard]] bool has_uncertain_election() const override;
+  [[nodiscard]] std::uint64_t get_uncertain_election_term() const override;
+  [[nodiscard]] std::uint64_t get_last_index() const override;
   [[nodiscard]] std::uint64_t get_commit_index() const override;
   [[nodiscard]] pb::CommitState get_commit_state() const override;
   [[nodiscard]] std::uint64_t get_fully_replicated_index() const override;

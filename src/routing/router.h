@@ -18,6 +18,7 @@
 #include "routing/description_sender.h"
 #include "routing/leader_clocks.h"
 #include "routing/leader_locator.h"
+#include "routing/observed_positions.h"
 #include "routing/stalled_handoffs.h"
 #include "rpc/transport.h"
 
@@ -125,6 +126,8 @@ class Router {
     return leader_clocks_.estimate_wall_time(loop_.now());
   }
 
+  ObservedPositions& get_positions() { return positions_; }
+
   [[nodiscard]] const VolumeLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::uint64_t get_incarnation_id() const { return incarnation_id_.value_or(0); }
   [[nodiscard]] const RouterStatistics& get_statistics() const { return statistics_; }
@@ -167,6 +170,7 @@ class Router {
   std::optional<std::uint64_t> incarnation_id_;              // See SetRequest.incarnation_id.
   absl::flat_hash_map<SetId, std::uint64_t> leader_tokens_;  // Of each set's last reply.
   LeaderClocks leader_clocks_;
+  ObservedPositions positions_;
   StalledHandoffs stalled_handoffs_;
   LeaderLocator locator_;
 };

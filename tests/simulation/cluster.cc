@@ -319,7 +319,6 @@ Task<std::vector<WaitingGroup>> Cluster::confirm_disks() {
   // Unlike a new command, this process may hold connections from before a power loss. A call replaces them.
   co_await fetch_node_statuses(admin_->get_transport(), addresses, 10s);
   const ConfirmationOptions options{.accepts_data_loss = [](std::uint64_t /*group_id*/) { return true; }};
-  has_consent_ = true;
   co_return co_await confirm_waiting_disks(admin_->get_transport(), std::move(addresses), options);
 }
 
@@ -329,7 +328,7 @@ bool Cluster::has_revived_set() {
 }
 
 void Cluster::expect_recovery_cause() {
-  expect_true(has_consent_ || has_revived_set(), "a recovery has started without a revival or a consent");
+  expect_true(has_revived_set() || allows_recovery, "a recovery has started without a revival");
 }
 
 void Cluster::expect_no_divergence() {

@@ -111,7 +111,7 @@ class Cluster {
   // As `shoal confirm-disks`.
   Task<std::vector<WaitingGroup>> confirm_disks();
   bool has_revived_set();
-  // Fails the scenario unless an administrator's consent or a revival explains a recovery.
+  // Fails the scenario unless a revival or allows_recovery explains a recovery.
   void expect_recovery_cause();
   AdminClient& get_admin() { return *admin_; }
   // Runs `task` in the administrator's process.
@@ -122,6 +122,8 @@ class Cluster {
   pb::ClusterStatus wait_until_healthy();
   // Fails the scenario unless fsck, with a scrub and a comparison of replicas, finds nothing.
   void expect_clean_fsck();
+
+  bool allows_recovery = false;
 
  private:
   pb::AddServers start_new_servers(std::size_t set_count, std::size_t spare_count);
@@ -136,7 +138,6 @@ class Cluster {
   ClusterOptions options_;
   std::deque<Node> nodes_;
   std::vector<Address> config_addresses_;
-  bool has_consent_ = false;  // A disk was confirmed.
   std::size_t storage_node_count_ = 0;
   std::size_t added_config_node_count_ = 0;
   simulator::Process& admin_process_;

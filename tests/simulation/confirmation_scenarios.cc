@@ -15,8 +15,8 @@ constexpr std::size_t kLargeFileSize = 12 * kChunkSize;
 // The history does not cover its calls, since a confirmation undoes some.
 class ConfirmationTestBed {
  public:
-  explicit ConfirmationTestBed(Simulation& simulation)
-      : test_bed(simulation, make_options(), kNoWorkers), simulation_(simulation) {}
+  explicit ConfirmationTestBed(Simulation& simulation, std::size_t set_count = 2)
+      : test_bed(simulation, make_options(set_count), kNoWorkers), simulation_(simulation) {}
 
   template <typename T>
   void expect_success(Task<T> task, std::string_view action) {
@@ -59,8 +59,12 @@ class ConfirmationTestBed {
     for (Node* node : {members_[0], members_[1]}) images_[node] = node->machine.get_disk_image().clone();
   }
 
-  void confirm_snapshots() {
-    for (Node* node : cluster.list_nodes()) node->machine.lose_power();
+  // The restored set and the store lose power, and with `reboots_all` every other server too.
+  void confirm_snapshots(bool reboots_all = true) {
+    for (Node* node : cluster.list_nodes()) {
+      if (reboots_all || node->is_config_server || std::ranges::count(members_, node) != 0)
+        node->machine.lose_power();
+    }
     for (auto& [node, image] : images_) {
       node->machine.get_disk_image() = std::move(image);
       node->machine.lose_power();
@@ -78,10 +82,10 @@ class ConfirmationTestBed {
     cluster.start_node(*members_[2]);
   }
 
-  void expect_recovery() {
-    expect_true(cluster.wait_until_healthy().volume().incarnation().id() != 0,
-                "the loss has started no recovery");
-  }
+  // Returns true if a recovery has run.
+  bool wait_until_healthy() { return cluster.wait_until_healthy().volume().incarnation().id() != 0; }
+
+  void expect_recovery() { expect_true(wait_until_healthy(), "the loss has started no recovery"); }
 
   Client& get_client() { return test_bed.get_client(); }
 
@@ -89,8 +93,8 @@ class ConfirmationTestBed {
   Cluster& cluster = test_bed.get_cluster();
 
  private:
-  static ClusterOptions make_options() {
-    ClusterOptions options{.set_count = 2, .widening_threshold = 16};
+  static ClusterOptions make_options(std::size_t set_count) {
+    ClusterOptions options{.set_count = set_count, .widening_threshold = 16};
     options.controller.high_water_mark_interval = 24h;  // A mark would refute the snapshots.
     return options;
   }
@@ -182,6 +186,97 @@ void run_dropped_move(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// The commit of a rename arrives after the check, and depends on an intent that the confirmation has dropped.
+void run_late_commit_of_dropped_intent(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location source = bed.create_file(kRestoredSetId);
+  const Location destination{bed.create_directory(1), "file"};
+  const ClientConnection renamer = bed.connect_client();
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  PacketGate commits(simulation,
+                     [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kExecute); });
+  std::optional<Status> result;
+  const auto rename = [&]() -> Task<> { result = co_await renamer.client.rename(source, destination); };
+  renamer.machine.get_process().spawn(rename());
+  commits.expect_packet();
+  bed.confirm_snapshots();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started, although no set depends on the intent");
+  commits.release();
+  expect_true(simulation.run_until([&] { return result.has_value(); }, 1min), "the rename did not return");
+  expect_code(*result, ErrorCode::kEvicted, "the rename");
+  bed.expect_success(bed.get_client().rename(source, destination), "a rename by another client");
+  bed.cluster.expect_clean_fsck();
+}
+
+// Only the client that has seen the dropped change is evicted.
+void run_dropped_local_change(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location location{bed.create_directory(kRestoredSetId), "file"};
+  Client& writer = bed.connect_client().client;
+  simulation.run_for(5s);
+  bed.take_snapshots();
+  bed.expect_success(writer.create(location, {}), "a creation");
+  bed.confirm_snapshots();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started, although no set depends on the creation");
+  expect_code(simulation.run_task(writer.lookup(location)), ErrorCode::kEvicted, "a lookup by the writer");
+  bed.expect_success(bed.get_client().create(location, {}), "another client's creation");
+}
+
+// Ignores all results.
+Task<> change_names_repeatedly(Client& client, simulator::Random& random, std::vector<InodeId> directory_ids,
+                               Duration max_pause) {
+  const auto choose_location = [&] {
+    return Location{random.choose_element(directory_ids), fmt::to_string(random.generate_below(24))};
+  };
+  while (true) {
+    co_await sleep_for(client.get_router().get_loop(), random.generate_duration(1ms, max_pause));
+    const Location location = choose_location();
+    const Location other_location = choose_location();
+    const std::uint64_t kind = random.generate_below(7);
+    const NewFile new_file{.mode = kind == 0 ? S_IFDIR | 0755U : S_IFREG | 0644U};
+    if (kind <= 1) static_cast<void>(co_await client.create(location, new_file));
+    if (kind == 2) static_cast<void>(co_await client.unlink(location));
+    if (kind == 3) static_cast<void>(co_await client.remove_directory(location));
+    if (kind == 4 || kind == 5) static_cast<void>(co_await client.rename(location, other_location));
+    if (kind != 6) continue;
+    const Result<Attributes> attributes = co_await client.lookup(location);
+    if (!attributes || !S_ISREG(attributes->mode)) continue;
+    const std::unique_ptr<OpenFile> file = client.open_file(attributes->inode_id);
+    const Bytes content(std::string("content"));
+    static_cast<void>(co_await file->write(random.generate_below(4 * kChunkSize), content));
+  }
+}
+
+// Whatever the confirmation drops, the volume is consistent unless a recovery has started.
+void run_dropped_random_changes(Simulation& simulation) {
+  simulator::Random& random = simulation.get_random();
+  ConfirmationTestBed bed(simulation, 3);
+  const std::vector directory_ids{bed.create_directory(1), bed.create_directory(2), bed.create_directory(3)};
+  std::vector<Machine*> machines;
+  for (int index = 0; index < 4; ++index) {
+    const ClientConnection connection = bed.connect_client();
+    machines.push_back(&connection.machine);
+    connection.machine.get_process().spawn(
+        change_names_repeatedly(connection.client, random, directory_ids, 20ms));
+  }
+  simulation.run_for(random.generate_duration(100ms, 2s));
+  if (random.generate_bool(0.3))
+    bed.cluster.spawn_admin_task(bed.cluster.drain_set(random.choose_value<SetId>({1, 3})));
+  simulation.run_for(random.generate_duration(0ms, 500ms));
+  bed.take_snapshots();
+  simulation.run_for(random.generate_duration(0ms, random.choose_value<Duration>({2ms, 5ms, 20ms})));
+  for (Machine* machine : machines) {
+    if (random.generate_bool(0.3)) machine->crash();
+  }
+  bed.confirm_snapshots(random.generate_bool(0.7));
+  const bool has_recovered = bed.wait_until_healthy();
+  simulation.run_for(3s);
+  for (Machine* machine : machines) machine->crash();
+  simulation.run_for(1min);
+  if (!has_recovered) bed.cluster.expect_clean_fsck();
+}
+
 // Each configuration leader fails before it can finish one scan.
 void run_recovery_beside_failovers(Simulation& simulation) {
   constexpr int kPageCountPerLeader = 3;
@@ -240,6 +335,9 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-incoming-move", run_dropped_move<1, true>},
     {"confirmation-drops-incoming-handoff", run_dropped_move<1, false>},
     {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
+    {"confirmation-drops-local-change", run_dropped_local_change},
+    {"confirmation-drops-random-changes", run_dropped_random_changes},
+    {"late-commit-of-dropped-intent", run_late_commit_of_dropped_intent},
     {"restore-after-dropped-intent", run_restore_after_dropped_intent},
     {"recovery-beside-failovers", run_recovery_beside_failovers}};
 

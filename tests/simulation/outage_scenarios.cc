@@ -39,6 +39,8 @@ void run_destroyed_replicas(Simulation& simulation) {
   }
 }
 
+// With kRecovers, a recovery covers the confirmed sets. Otherwise no client may be evicted.
+template <bool kRecovers>
 void run_power_loss_two_return(Simulation& simulation) {
   TestBed test_bed(simulation, generate_options(simulation, 3));
   Cluster& cluster = test_bed.get_cluster();
@@ -53,6 +55,12 @@ void run_power_loss_two_return(Simulation& simulation) {
   const std::size_t waiting_count = simulation.run_task(cluster.confirm_disks()).size();
   expect_true(waiting_count == absent_nodes.size(), "only {} groups waited for their third member",
               waiting_count);
+  if (kRecovers) {
+    cluster.allows_recovery = true;
+    pb::ConfigRequest request;
+    request.mutable_start_recovery();
+    expect_value(simulation.run_task(cluster.get_admin().call(request)), "starting a recovery");
+  }
   test_bed.run_burst(10);
   test_bed.wait_for_recovery();  // No loss is accepted, so the recovery must mark no file.
   test_bed.verify_history();
@@ -479,7 +487,8 @@ void run_open_unlinked_file(Simulation& simulation) {
 const DirectedScenarios kScenarios{{"destroyed-replicas", run_destroyed_replicas},
                                    {"late-initial-member", run_late_initial_member},
                                    {"late-member-of-added-set", run_late_member_of_added_set},
-                                   {"power-loss-two-return", run_power_loss_two_return},
+                                   {"power-loss-two-return", run_power_loss_two_return<true>},
+                                   {"power-loss-without-recovery", run_power_loss_two_return<false>},
                                    {"power-loss-after-reclaim", run_power_loss_after_reclaim},
                                    {"leader-without-majority", run_leader_without_majority},
                                    {"server-with-old-layout", run_server_with_old_layout},

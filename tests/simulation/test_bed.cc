@@ -178,7 +178,6 @@ void TestBed::verify_convergence() {
   if (cluster_.wait_until_healthy().volume().incarnation().id() != incarnation_id_) {
     cluster_.expect_recovery_cause();
     wait_for_recovery();
-    // A simulated consent loses nothing, so its recovery must mark no file.
     if (cluster_.has_revived_set()) accept_losses();
   }
   driver_.forbid_errors();

@@ -81,6 +81,7 @@ pb::ClusterStatus Controller::build_status() const {
   clock_.add_clock_offsets(status);
   rebalancer_.add_warnings(status);
   store_membership_.add_warnings(status);
+  loss_checker_.describe_status(status);
   if (configuration_.get_volume().has_recovery() || has_unrepaired_revival(monitor_)) {
     status.set_is_serving(false);
     status.set_recovery_progress(recovery_.describe_progress());
@@ -241,10 +242,7 @@ Task<Status> Controller::run_pass() {
     co_return co_await reconcile_with_sets(transport_, store_, monitor_);
   }
   updater_.refresh_usage();
-  SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
-    plan_recovery_after_elections(monitor_, loop_, change);
-    return Status();
-  }));
+  loss_checker_.follow_heartbeats();
   SHOAL_CO_TRY(co_await store_.commit_change([this](pb::ConfigurationChange& change) {
     if (has_unrepaired_revival(monitor_))
       plan_recovery(configuration_, loop_.generate_random() | 1U, /*checks_all_files=*/true, change);

@@ -7,6 +7,7 @@
 #include "control/config/config_store.h"
 #include "control/config/controller_options.h"
 #include "control/config/leader_balancer.h"
+#include "control/config/loss_checker.h"
 #include "control/config/plan_checks.h"
 #include "control/config/rebalancer.h"
 #include "control/config/recovery.h"
@@ -54,6 +55,7 @@ class Controller {
   ServerUpdater updater_;
   Rebalancer rebalancer_;
   RecoveryRunner recovery_;
+  LossChecker loss_checker_{transport_, store_, monitor_};
   LeaderBalancer leader_balancer_;
   StoreMembership store_membership_;
   int running_change_count_ = 0;

@@ -311,6 +311,9 @@ Task<SetReply> Rebalancer::call_set(SetId set_id, pb::SetRequest request) {
   if (routing_layout_.get_version() < layout.get_version()) {
     routing_layout_.merge(layout.get_delta(routing_layout_.get_version()));
   }
+  // The sets would refuse a dropped position for this whole term. What the store has learned from a set is
+  // in its records of moves, with which LossChecker compares the set.
+  router_.get_positions() = {};
   SetReply reply = co_await router_.call_set(set_id, std::move(request));
   if (reply.get_code() == ErrorCode::kTimeout) {
     loop_.get_logger().warn("a set does not answer the controller: set_id={}", set_id);

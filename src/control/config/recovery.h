@@ -22,11 +22,6 @@ namespace shoal {
 void plan_recovery(const Configuration& configuration, std::uint64_t incarnation_id, bool checks_all_files,
                    pb::ConfigurationChange& change);
 
-// Adds step 1 to `change` if a leader reports an uncertain election that its SetRecord lacks. Such a set
-// waits for the recovery like a revived one.
-void plan_recovery_after_elections(const ServerMonitor& monitor, EventLoop& loop,
-                                   pb::ConfigurationChange& change);
-
 class RecoveryRunner {
  public:
   RecoveryRunner(Transport& transport, ConfigStore& store, RepairFunction repair_volume);

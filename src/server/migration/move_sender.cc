@@ -200,7 +200,8 @@ Task<> MoveSender::run_outgoing_moves() {
 }
 
 Task<Status> MoveSender::adopt_missed_moves() {
-  if (context_.log.get_revival_version() == 0 && !context_.log.has_uncertain_election()) co_return {};
+  if (context_.log.get_revival_version() == 0 && context_.log.get_uncertain_election_term() == 0)
+    co_return {};
   pb::SetCommand command;
   *command.mutable_adopt_moves() = find_missed_moves(context_.state, context_.moves, context_.layout);
   if (command.adopt_moves().moves().empty()) co_return {};

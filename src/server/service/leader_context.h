@@ -10,6 +10,7 @@
 #include "routing/router.h"
 #include "server/admission/request_deadlines.h"
 #include "server/admission/space_budget.h"
+#include "server/service/position_tracker.h"
 #include "server/service/set_state_machine.h"
 
 namespace shoal {
@@ -18,7 +19,8 @@ struct LeaderContext {
   LeaderContext(SetStateMachine& machine, ReplicatedLog& replicated_log, Transport& transport,
                 VolumeLayout& volume_layout);
 
-  // Makes the router's requests carry the set's clock, so that their effects follow its commands.
+  // Makes the router's requests carry the set's clock and position, so that their effects follow its
+  // commands.
   void publish_clock();
 
   // False from a revival until the log records that no other set owns a slot that the state has.
@@ -54,6 +56,7 @@ struct LeaderContext {
   ReplicatedLog& log;
   VolumeLayout& layout;
   Router router;
+  PositionTracker positions{state, log, router.get_positions()};
   Notifier command_applied;
   RequestDeadlines deadlines{loop};
   SpaceBudget space_budget;

@@ -14,6 +14,7 @@ std::span<const Operation* const> list_operations() {
       &kChangeSnapshotsOperation,
       &kCheckHistoryOperation,
       &kCheckHoleSpaceOperation,
+      &kCheckLossOperation,
       &kCheckReplicationOperation,
       &kCheckUndecidedOperation,
       &kConfirmMissingInodeOperation,

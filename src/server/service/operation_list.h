@@ -13,6 +13,7 @@ extern const Operation kChangePageLeaseOperation;
 extern const Operation kChangeSnapshotsOperation;
 extern const Operation kCheckHistoryOperation;
 extern const Operation kCheckHoleSpaceOperation;
+extern const Operation kCheckLossOperation;
 extern const Operation kCheckReplicationOperation;
 extern const Operation kCheckUndecidedOperation;
 extern const Operation kConfirmMissingInodeOperation;

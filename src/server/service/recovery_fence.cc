@@ -22,8 +22,23 @@ Error make_fence_error() { return {ErrorCode::kUnavailable, "a recovery of the v
 
 }  // namespace
 
-Status RecoveryFence::start_request(const SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
+Status RecoveryFence::start_request(SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
+  positions_ = request.positions();
+  request.clear_positions();
   if (request.has_ping()) return {};
+  SHOAL_TRY(check_incarnation(leader, peer, request));
+  PositionTracker& tracker = leader.context.positions;
+  // A revived set may repeat the positions of its lost history.
+  if (!request.has_set_incarnation() && tracker.has_dropped_position(positions_)) {
+    if (peer.role == Role::kServer) return make_fence_error();
+    return Error{ErrorCode::kEvicted,
+                 "a confirmation has dropped changes that this client has seen; mount or connect again"};
+  }
+  if (peer.role != Role::kReadOnlyClient) tracker.record_request(positions_);
+  return {};
+}
+
+Status RecoveryFence::check_incarnation(const SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
   const LeaderContext& context = leader.context;
   if (request.recovery_version() != 0) {
     if (peer.role != Role::kServer)
@@ -44,6 +59,7 @@ Status RecoveryFence::start_request(const SetLeader& leader, const Peer& peer, p
 }
 
 void RecoveryFence::finish_request(const SetLeader& leader, SetReply& reply) const {
+  leader.context.positions.describe_reply(positions_, reply.response);
   if (!incarnation_id_) return;
   if (*incarnation_id_ == leader.context.state.get_incarnation().id() && leader.witness_lease.is_valid()) {
     reply.response.set_incarnation_id(*incarnation_id_);

@@ -11,12 +11,15 @@ class SetLeader;
 class RecoveryFence {
  public:
   // Fails with kUnavailable while the request must wait, and with kEvicted if its session predates the last
-  // recovery. Removes request.incarnation_id.
-  Status start_request(const SetLeader& leader, const Peer& peer, pb::SetRequest& request);
-  // Adds the incarnation to `reply`, or replaces it if a recovery may have begun meanwhile.
+  // recovery or has seen a dropped entry. Removes request.incarnation_id and request.positions.
+  Status start_request(SetLeader& leader, const Peer& peer, pb::SetRequest& request);
+  // Adds the incarnation and the position to `reply`, or replaces it if a recovery may have begun meanwhile.
   void finish_request(const SetLeader& leader, SetReply& reply) const;
 
  private:
+  Status check_incarnation(const SetLeader& leader, const Peer& peer, pb::SetRequest& request);
+
+  SetPositionList positions_;                    // Those of the request.
   std::optional<std::uint64_t> incarnation_id_;  // That in which a client's request was admitted.
 };
 

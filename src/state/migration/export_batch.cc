@@ -89,6 +89,8 @@ Status add_handoff(SetState& state, pb::ImportBatch& batch) {
         identity.lost_after(), identity.has_uncertain_after() ? get_certain_clock(identity) : kNoKnownLoss));
   }
   *handoff.mutable_witnessed_clocks() = state.witnessed_clocks.list_clocks();
+  state.witnessed_positions.get_positions().export_all(*handoff.mutable_witnessed_positions());
+  state.witnessed_positions.get_log_ends().export_all(*handoff.mutable_log_ends());
   for (auto [pin_id, pin] : state.pins.get_all()) {
     const SlotSet slots = SlotSet(pin.slots()).intersect(SlotSet(batch.move().slots()));
     *pin.mutable_slots() = slots.to_slot_list();

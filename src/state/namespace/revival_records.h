@@ -2,6 +2,7 @@
 // otherwise have one record each.
 #pragma once
 
+#include "protocol/set_positions.h"
 #include "state/namespace/keys.h"
 
 namespace shoal {
@@ -11,9 +12,6 @@ inline std::string make_verified_revival_key() { return make_key(Table::kIdentit
 
 // -> 1 from an uncertain election until the fence of the next recovery
 inline std::string make_uncertain_election_key() { return make_key(Table::kIdentity) + 'U'; }
-
-// SetIdentity.lost_after of an uncertain election. See witnessed_clocks.h for the proof of a loss.
-constexpr Timestamp kNoKnownLoss = UINT64_MAX;
 
 // -> the timestamp of the last command that the survivor of a revival had
 inline std::string make_survivor_time_key(std::uint64_t revival_version) {

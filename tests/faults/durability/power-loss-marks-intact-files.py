@@ -1,6 +1,7 @@
 """All servers of a loaded cluster lose power, and the store and set 2 have torn last frames. One `confirm-disks` must
 suffice, no file may give EIO, and a new mount must read every acknowledged write.
-With --late, the command follows after set 1 has ended the unfinished writes.
+With --late, the command follows after set 1 has ended the unfinished writes. A requested recovery covers the
+confirmed set.
 """
 # Properties: seconds=30 variant=late variant_seconds=90
 import fcntl
@@ -19,8 +20,10 @@ from harness import (
     make_directory_on_set,
     remove_host_marks,
     require,
+    require_within,
     run_test,
     signal_processes,
+    start_thread,
     wait_until,
 )
 from harness.torn_frames import append_torn_frame
@@ -62,6 +65,13 @@ def check_file(path, offsets):
     return None
 
 
+def start_recovery(cluster):
+    arguments = ["confirm-disks", "--accept-data-loss", "--only", "store"]
+    require_within(lambda: cluster.run_admin(*arguments).returncode == 0, 60, "the confirmation of the store")
+    start_thread(cluster.run_admin, "fsck", "--repair", "--force")
+    require_within(lambda: cluster.get_status().get("health") == "recovering", 60, "the start of the recovery")
+
+
 def check_files():
     cluster = Cluster("60s")
     cluster.create_volume(6)
@@ -90,6 +100,7 @@ def check_files():
     for node in cluster.nodes.values():
         node.start()
     time.sleep(60 if "--late" in sys.argv else 0)
+    start_recovery(cluster)
     if not wait_until(lambda: cluster.run_admin("confirm-disks", "--accept-data-loss").returncode == 0, 60):
         return "confirm-disks does not succeed"
     if not cluster.wait_until_healthy():

@@ -19,6 +19,7 @@ from harness import (
     run_test,
     wait_until,
 )
+from harness.restored_disk import wait_for_loss_check
 
 ELECTION_COUNT = 5
 
@@ -64,6 +65,7 @@ def check_files():
         return (cluster.get_set(1) or {}).get("leader") in (restored.name, lagging.name)
 
     require_within(confirm_disks, 120, "the confirmed members have elected a leader")
+    wait_for_loss_check(cluster)
     publish_files(cluster.connect_client(), [directory + "/after-confirmation"])
     leader = cluster[cluster.get_leader()]
     leader.stop()  # The member with the most recent log then wins the next election.

@@ -8,6 +8,11 @@ def take_snapshot(disk):
     run_command("fsfreeze", "--unfreeze", disk)
 
 
+def wait_for_loss_check(cluster):
+    """Call after the election. Until this returns, a recovery may start, and evict a new client of another set."""
+    require_within(lambda: cluster.get_status().get("health") in ("healthy", "degraded"), 120, "the check for a loss")
+
+
 def confirm_snapshot(cluster, set_id, restored, lagging, absent, may_have_later_mark=False):
     """Reboots all hosts but that of `absent`, and confirms the disks. With --control, `restored` keeps its disk."""
     cluster.stop_nodes(*cluster.nodes)
@@ -26,3 +31,4 @@ def confirm_snapshot(cluster, set_id, restored, lagging, absent, may_have_later_
         return (cluster.get_set(set_id) or {}).get("leader") in (restored.name, lagging.name)
 
     require_within(confirm_disks, 120, "the confirmed members have elected a leader")
+    wait_for_loss_check(cluster)
