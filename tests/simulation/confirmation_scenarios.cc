@@ -1,5 +1,8 @@
 // Confirmations of disks that were restored from a snapshot, and the recoveries that they start.
+#include "client/locks/file_locks.h"
+#include "protocol/file_lock_rules.h"
 #include "protocol/inode_number.h"
+#include "protocol/protocol_limits.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
@@ -223,6 +226,31 @@ void run_dropped_local_change(Simulation& simulation) {
   bed.expect_success(bed.get_client().create(location, {}), "another client's creation");
 }
 
+// The confirmed set refuses the renewals of a lock while its check waits for another set.
+void run_lock_during_delayed_check(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location location = bed.create_file(kRestoredSetId);
+  const InodeId inode_id =
+      expect_value(simulation.run_task(bed.get_client().lookup(location)), "lookup").inode_id;
+  pb::FileLock lock;
+  lock.set_end(kMaxFileSize);
+  lock.set_is_exclusive(true);
+  const std::unique_ptr<FileLocks> locks = bed.connect_client().client.open_locks(inode_id);
+  bed.expect_success(locks->try_lock(lock), "the first lock");
+  simulation.run_for(1s);
+  const NodeList silent_nodes = bed.cluster.list_members(1);
+  for (Node* node : silent_nodes) simulation.get_network().isolate(node->get_address());
+  bed.take_snapshots();
+  bed.confirm_snapshots();
+  simulation.run_for(2 * kFileLockTimeout);
+  for (Node* node : silent_nodes) simulation.get_network().reconnect(node->get_address());
+  expect_true(!bed.wait_until_healthy(), "a recovery has started without a loss");
+  simulation.run_for(kFileLockTimeout);
+  expect_code(simulation.run_task(bed.get_client().open_locks(inode_id)->try_lock(lock)),
+              ErrorCode::kWouldBlock, "another client's lock");
+  bed.expect_success(locks->confirm_locks(), "confirming the first lock");
+}
+
 // Ignores all results.
 Task<> change_names_repeatedly(Client& client, simulator::Random& random, std::vector<InodeId> directory_ids,
                                Duration max_pause) {
@@ -337,6 +365,7 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
     {"confirmation-drops-local-change", run_dropped_local_change},
     {"confirmation-drops-random-changes", run_dropped_random_changes},
+    {"lock-during-delayed-check", run_lock_during_delayed_check},
     {"late-commit-of-dropped-intent", run_late_commit_of_dropped_intent},
     {"restore-after-dropped-intent", run_restore_after_dropped_intent},
     {"recovery-beside-failovers", run_recovery_beside_failovers}};
