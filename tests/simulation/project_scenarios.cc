@@ -458,6 +458,7 @@ void run_quota_wait_through_failovers(Simulation& simulation) {
   const NewFile file{.content = Bytes(std::string("content"))};
   const Location unlinked{directory_ids.at(1), "unlinked"};
   bed.create_inode(unlinked, file);
+  simulation.run_for(5s);  // The other set learns that the project is full.
   bed.expect_success(bed.client->unlink(unlinked), "unlink");
   std::optional<Result<Attributes>> created;
   const auto create_file = [&]() -> Task<> {
