@@ -1,17 +1,19 @@
-# `evicted-snapshot-mount-answers-from-cache` (open)
+# An evicted mount of a snapshot answered from its caches
 
-Found by a model that tested release 0.4.0 independently. The mount of a snapshot keeps answering lookups, stat, open and read after it was evicted.
+Found by a model that tested release 0.4.0 independently: `evicted-snapshot-mount-answers-from-cache` and its variant `recovery`. `stat`, `open` and `read` kept succeeding.
 
-Promise (docs/administration.md, "Evict a client"): "Once the command has succeeded: ... The client answers no call from its cache. Its calls fail with `ESHUTDOWN`".
-docs/recovery.md says the same of a recovery. docs/snapshots.md allows cached answers only for a snapshot that was removed or has expired.
+**Cause.** The mount gave the kernel names, attributes and pages for a day, and held no lease, since a snapshot never changes.
 
-**Trigger:** `shoal clients evict` of a mount with --snapshot or --at. A recovery has the same effect (--recovery).
+**Fix.** Attributes expire with a `SnapshotLease` of 2 s, which is below the time that an eviction waits. The kernel renews a directory's attributes before it uses a cached name,
+and a file's before it reads a cached page, so names and pages stay cached without limit. An eviction needs every set, so a read at any one set renews the lease.
+While files are open, the mount keeps renewing, and it removes their pages once it is refused.
 
-**Cause, from reading:** the snapshot's FUSE server gives the kernel its entries, attributes and pages without an expiry, and holds no lease. So it does not learn of the
-eviction, and invalidates nothing once a request has returned kEvicted.
+**Rejected.**
 
-**Proposed fix:** either state the exception in both pages, or let the snapshot mount poll its home and invalidate the kernel's caches at an eviction.
+- Polling, and invalidating the caches at the eviction, as the finder proposed. A paused or partitioned mount would go on answering after the command.
+- Renewing at the project's home. Its outage would block every cached read.
 
-With --control, the mount shows the live project. Repeated 3 of 3, control 0 of 2.
+**Cost.** A mount in use sends one small request a second, and the kernel asks it for an inode's attributes every 1 to 2 s. If no set answers, cached calls wait.
+A mapping stays readable until its mount hears of the eviction: no watchdog removes its pages.
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script, and `evicted-snapshot-mount-keeps-open-files` for descriptors, mappings and an outage of the root's set.

@@ -1,20 +1,11 @@
-# `schedule-misses-start-of-period` (open)
+# A schedule missed the start of a period
 
-Found by a model that tested release 0.4.0 independently. An hourly schedule is turned on 40 s before the hour. It takes no snapshot at the start of that hour, but about
-5 minutes later. For `daily` the delay is up to 2 hours, and for `weekly` up to 14. With --control, the schedule is minutely. The servers' clocks are set to 10:59:10, and
-do not jump.
+Found by a model that tested release 0.4.0 independently: `schedule-misses-start-of-period`. An hourly schedule that was turned on just before the hour took its next snapshot 5 minutes late.
 
-**Promise:** docs/snapshots.md: `--keep` "Takes a snapshot at the start of each period, in UTC".
+**Cause.** A schedule waited for a twelfth of its period, in the home's uptime, after its latest snapshot. That limit is meant for clocks that jump back and forth.
 
-**Trigger:** `shoal project set --keep` in the last twelfth of a period, or the return of the home at that time.
+**Fix.** From command version 4 on, a later period gets its snapshot at once, and only a return to an earlier period waits.
 
-**Cause, from reading:** run_schedule (src/state/history/snapshot_catalog.cc) waits for period / kMaxSnapshotsPerPeriod of uptime after the latest snapshot. That limit is
-meant for clocks that jump back and forth, but applies without any jump.
+**Rejected.** Applying the limit only if the clock and the uptime have advanced differently, as the finder proposed. That is also so after an outage of the home, which would still delay the snapshot.
 
-**Proposed fix:** apply the limit only if the clock's advance since the latest snapshot differs from the advance of the uptime.
-
-**Same mistake:** none found.
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Cost.** A clock that keeps jumping between periods can take 24 snapshots in one period, not 12.

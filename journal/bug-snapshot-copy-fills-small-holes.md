@@ -1,19 +1,11 @@
-# `snapshot-copy-fills-small-holes` (open)
+# A restore filled small holes
 
-Found by a model that tested release 0.4.0 independently. A sparse file gets many small writes, so that its chunk is defragmented. It still has its holes. Its copy from a
-snapshot has none, and so counts twice as much towards the quota. With --control, the file gets too few writes for a defragmentation.
+Found by a model that tested release 0.4.0 independently: `snapshot-copy-fills-small-holes`. The copy stored twice the bytes of its source.
 
-**Promise:** docs/snapshots.md, "What a snapshot holds": "`shoal cp` keeps all holes".
+**Cause.** The copy took a chunk's extents for its data. A defragmentation joins extents across holes under 16 KiB, and only the block map, which has no versions, keeps those.
 
-**Trigger:** a hole under 16 KiB in a chunk that has had more than 128 extents.
+**Fix.** The copy of a file that has holes omits every 4 KiB block of zeros.
 
-**Cause, from reading:** SnapshotExtentReader (src/tools/tree/snapshot_source.cc) takes the chunk's extents for its data, because block maps have no versions. A
-defragmentation (get_rewritten_ranges in src/state/namespace/extents.cc) joins extents across small holes, and leaves the block map as it is.
+**Rejected.** Omitting only runs of zeros under 16 KiB. A hole beside written zeros would still be filled.
 
-**Proposed fix:** if the inode has holes, omit the 4 KiB blocks that hold only zeros.
-
-**Same mistake:** none found.
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Cost.** Written zeros of a sparse file become holes too, as with `cp --sparse=auto`. A file without holes is copied as before.

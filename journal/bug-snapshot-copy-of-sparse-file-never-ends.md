@@ -1,25 +1,15 @@
-# `snapshot-copy-of-sparse-file-never-ends` (open)
+# The restore of a large sparse file never ended
 
-Found by a model that tested release 0.4.0 independently. `shoal cp --snapshot` of a large sparse file with more than 256 separate ranges of data sends one request for
-each MiB of its holes, and ignores SIGTERM meanwhile. The restore of 1.2 MiB of data in a file of 1 PiB needs 150 million requests (about 14 hours); one with 10,000
-ranges needs a billion. `shoal cp` of the live file takes seconds.
+Found by a model that tested release 0.4.0 independently: `snapshot-copy-of-sparse-file-never-ends`. A file of 1 PiB with 300 blocks needed 150 million requests, and the command ignored `SIGTERM` meanwhile.
 
-**Promises:** U8 (docs/snapshots.md: "`shoal cp` keeps all holes"), M7 (docs/limits.md: a file size of 1 PiB) and T2 (docs/tree-commands.md: SIGINT and SIGTERM stop the
-command "once the running calls have finished").
+**Cause.** Block maps have no versions, so the reader asked for every chunk in the inode's reserved ranges. Beyond 256 ranges, the nearest are joined with their gaps.
+`SEEK_DATA` on a snapshot's mount reported the same gaps as data.
 
-**Trigger:** plain use. A sparse disk image or matrix has over 256 ranges, and is restored from a snapshot or undo window. A file of 1 TiB with 300 ranges still needs
-150,000 requests.
+**Fix.** If those ranges exceed the stored bytes by more than 4,096 chunks, `list_data_chunks` asks all slots which chunks the file had in the epoch.
+A page covers up to 512 slots, so a search takes about 128 requests, whatever the file's size. The copy and the mount both use it, and the copy tests for a signal after each 8 chunks.
 
-**Cause, from reading:** block maps have no versions, so SnapshotExtentReader (src/tools/tree/snapshot_source.cc) reads every chunk of `reserved_bounds`. add_interval
-(src/state/namespace/stripe_state.cc) joins the nearest intervals beyond 256, so the bounds then include whole gaps. read_extent loops until it finds data, and never
-tests progress.is_stopping.
+**Rejected.** Versions of block maps would cost every write, and existing snapshots have none.
 
-**Proposed fix:** add a snapshot read that lists a file's chunk indexes at an epoch for a list of slots, as trim_chunks searches slots, and use it above kSlotCount
-possible chunks. Let read_extent return to its caller after each batch.
+**Cost.** A new kind of `ReadSnapshot`, and 131,072 seeks in the servers' indexes for each such file.
 
-**Same mistake:** SnapshotFileSystem::seek_file reports those gaps as data, so `cp --sparse` and `tar -S` on a snapshot mount read them all, although docs/snapshots.md
-says that SEEK_HOLE finds "holes of whole 1 MiB chunks".
-
-With --control, the file has 250 ranges. Repeated 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script, and `snapshot-seeks-data-of-sparse-file` for the mount, two sets, and a file that has changed since.

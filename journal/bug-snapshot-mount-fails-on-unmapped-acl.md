@@ -1,21 +1,15 @@
-# `snapshot-mount-fails-on-unmapped-acl` (open)
+# The mount of a snapshot lacked permission checks of the live mount
 
-Found by a model that tested release 0.4.0 independently. On a snapshot's mount in a user namespace, a readable file gives EINVAL if its ACL names an id that is not
-mapped.
+| Test | Found by | How it showed |
+|---|---|---|
+| `snapshot-mount-fails-on-unmapped-acl` | A model that tested release 0.4.0 independently | In a user namespace, every `open` gave `EINVAL` if the file's ACL named an unmapped id |
+| `snapshot-mount-ignores-unmapped-group` | The same | `access` and `chdir` succeeded for a member of an unmapped group that the mode excludes |
+| `squashed-root-enters-snapshot` | A known issue of that release (K57) | A squashed root's `access`, `chdir` and `open` of a FIFO succeeded |
 
-**Promise:** docs/snapshots.md: "The permissions are those that the files had then". docs/posix.md: "An id that the mount's user namespace does not map grants nothing". A
-live mount in the same namespace reads the file.
+**Cause.** The code for these cases was private to the live `FileSystem`. The snapshot's mount gave the kernel the stored ACL, and attributes that it could cache.
 
-**Trigger:** a file of mode 0644 has an ACL entry for another user. A mount with snapshot=NAME runs in a namespace that maps one id, as in a rootless container. Every
-open of that file fails. With --control, the mount shows the live volume.
+**Fix.** Both mounts call `remove_unmapped_entries` and `check_squashed_call`. Attributes, and the names in such a directory, get no timeout where the kernel's verdict can be too generous:
+under root squash, and for an unmapped group if the inode has an ACL or gives others more than that group. No new kind of caller inspection was added.
 
-**Cause, from reading:** SnapshotFileSystem::read_extended_attribute in src/mount/snapshot/snapshot_file_system.cc gives the kernel the stored ACL, which it cannot parse.
-The live mount replaces it (src/mount/operations/extended_attribute_operations.cc).
-
-**Proposed fix:** share that code between both file systems.
-
-**Same mistake:** on a snapshot's mount, access and chdir succeed for a member of an unmapped group that the mode excludes, while the live mount refuses them (seen).
-
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Cost.** Under root squash, each permission check takes a request to the mount process. Lookups there were uncached already.
+A caller that the mount may not trace has the same gaps as on a live mount.

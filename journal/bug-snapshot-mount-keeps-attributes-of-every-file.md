@@ -1,19 +1,10 @@
-# `snapshot-mount-keeps-attributes-of-every-file` (open)
+# The mount of a snapshot kept the extended attributes of every file
 
-Found by a model that tested release 0.4.0 independently. A snapshot mount keeps the extended attributes of every file that the kernel has looked up, without a limit. `ls
--l` of 2,000 files with 125 KiB of attributes each makes it grow by 250 MiB, and a live mount by nothing. 100,000 such files would take 12 GiB. The nightly backup of
-docs/backup.md walks a whole project through such a mount.
+Found by a model that tested release 0.4.0 independently: `snapshot-mount-keeps-attributes-of-every-file`. `ls -l` of 2,000 files with 125 KiB of attributes each made the mount grow by 250 MiB.
 
-**Promises:** R10 (docs/posix.md: listings use bounded memory) and M8 (docs/limits.md: 128 KiB of attributes for an inode).
+**Cause.** A node held the whole reply to its lookup until the kernel forgot it. The kernel does that only under pressure on its own, much smaller, entries.
 
-**Trigger:** plain use. The kernel sends FORGET only under pressure on its own caches, whose entries are 100 times smaller, and a memory limit on the mount's service
-causes none, since the dentries are charged to the caller.
+**Fix.** A node only records whether it has attributes. Those of the last 64 to 128 inodes stay in a cache, which a lookup fills, and others are read again.
+ACLs, of at most 4 KiB each, stay in the node, since permission checks need them.
 
-**Cause, from reading:** SnapshotFileSystem::look_up_name (src/mount/snapshot/snapshot_file_system.cc) stores the whole SnapshotInode in nodes_ until FORGET, and
-read_inode (src/server/operations/read_snapshot.cc) sends all attributes with each lookup.
-
-**Proposed fix:** keep only the stat fields in a Node, and fetch the rest into a cache of bounded size when it is needed.
-
-With --control, the live tree is listed. Repeated 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Cost.** One more request for the attributes of a file that was looked up long before.

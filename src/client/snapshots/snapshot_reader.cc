@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kEpochPollPeriod = 100ms;
 constexpr std::size_t kMaxConcurrentPageCount = 8;
+// Reading this many empty chunks costs about as much as searching all slots for a file's chunks.
+constexpr std::uint64_t kMaxEmptyChunkCount = 4096;
 
 SnapshotInode import_inode(pb::Inode& record) {
   SnapshotInode inode{.attributes = to_attributes(record.attributes()),
@@ -27,6 +29,14 @@ SnapshotInode import_inode(pb::Inode& record) {
   for (const pb::ExtendedAttribute& attribute : record.extended_attributes())
     inode.extended_attributes.emplace_back(attribute.name(), attribute.value());
   return inode;
+}
+
+// Returns the chunks of `file` that may hold data.
+IntervalSet get_possible_chunks(const SnapshotInode& file) {
+  pb::Attributes attributes;
+  attributes.set_size(file.attributes.size);
+  *attributes.mutable_stripes()->mutable_reserved_bounds() = file.stripes.reserved_bounds();
+  return shoal::get_possible_chunks(attributes);
 }
 
 class SnapshotListing final : public DirectoryStream {
@@ -90,13 +100,15 @@ Task<Status> SnapshotReader::wait_until_readable(SlotSet slots) const {
       router_.get_loop().now() + kSnapshotEpochLength + router_.get_request_timeout();
   // Other sets accept the home's word that the epoch has ended.
   while (true) {
-    const Status status = (co_await router_.call_slot(get_slot(id_.project_id), make_request())).get_status();
+    const Status status = (co_await check_slot(get_slot(id_.project_id))).get_status();
     if (status) break;
     if (status.code() != ErrorCode::kWouldBlock || router_.get_loop().now() >= deadline) co_return status;
     co_await sleep_for(router_.get_loop(), kEpochPollPeriod);
   }
   co_return to_status(co_await router_.call_owners(std::move(slots), make_request()));
 }
+
+Task<SetReply> SnapshotReader::check_slot(Slot slot) const { return router_.call_slot(slot, make_request()); }
 
 Task<Result<SnapshotInode>> SnapshotReader::get_inode(InodeId inode_id) const {
   pb::SetRequest request = make_request();
@@ -141,6 +153,28 @@ Task<Result<InodeSelection>> SnapshotReader::select_inodes(std::vector<InodeId> 
   co_return std::move(selection);
 }
 
+Task<Result<IntervalSet>> SnapshotReader::list_data_chunks(const SnapshotInode& file) const {
+  const IntervalSet possible_chunks = get_possible_chunks(file);
+  const std::uint64_t min_chunk_count = (file.attributes.size - file.attributes.hole_size) / kChunkSize;
+  if (possible_chunks.count_values() <= min_chunk_count + kMaxEmptyChunkCount) co_return possible_chunks;
+  pb::SetRequest request = make_request();
+  request.mutable_read_snapshot()->set_chunk_list_inode_id(file.attributes.inode_id);
+  std::vector<ChunkIndex> indexes(1, 0);
+  for (SlotSet slots = kAllSlots; !slots.empty();) {
+    SHOAL_CO_ASSIGN(const std::vector<SetReply> replies, co_await router_.call_owners(slots, request));
+    slots = SlotSet();
+    for (const SetReply& reply : replies) {
+      const pb::ChunkIndexPage& page = reply.response.chunk_index_page();
+      indexes.insert(indexes.end(), page.chunk_indexes().begin(), page.chunk_indexes().end());
+      slots.add(SlotSet(page.remaining_slots()));
+    }
+  }
+  std::ranges::sort(indexes);
+  IntervalSet chunks;
+  for (const ChunkIndex index : indexes) chunks.add(index);
+  co_return chunks.intersect(possible_chunks);
+}
+
 Task<Result<SnapshotChunk>> SnapshotReader::read_chunk(const SnapshotInode& file, ChunkRange range) const {
   const InodeId inode_id = file.attributes.inode_id;
   if (file.is_suspect)
@@ -183,13 +217,6 @@ Task<Result<Bytes>> SnapshotReader::read_content(const SnapshotInode& file, std:
     pieces.push_back(std::move(chunk->content));
   }
   co_return concatenate(pieces);
-}
-
-IntervalSet get_possible_chunks(const SnapshotInode& file) {
-  pb::Attributes attributes;
-  attributes.set_size(file.attributes.size);
-  *attributes.mutable_stripes()->mutable_reserved_bounds() = file.stripes.reserved_bounds();
-  return get_possible_chunks(attributes);
 }
 
 }  // namespace shoal

@@ -39,6 +39,9 @@ class SnapshotReader {
   // first.
   Task<Status> wait_until_readable(SlotSet slots) const;
 
+  // Only checks that the owner of `slot` can serve it. The reply is kWouldBlock until the epoch has ended.
+  Task<SetReply> check_slot(Slot slot) const;
+
   // `inode_id` is the root or is named by an entry of the snapshot.
   Task<Result<SnapshotInode>> get_inode(InodeId inode_id) const;
   Task<Result<SnapshotInode>> look_up(const Attributes& directory, std::string name) const;
@@ -46,6 +49,8 @@ class SnapshotReader {
   // Leaves no inode undecided. See pb::ReadSnapshot::InodeBatch for `base_epoch`.
   Task<Result<InodeSelection>> select_inodes(std::vector<InodeId> inode_ids, const pb::InodeFilter& filter,
                                              std::optional<SnapshotEpoch> base_epoch = {}) const;
+  // Returns the chunks of `file` that hold data, and at most a few thousand others.
+  Task<Result<IntervalSet>> list_data_chunks(const SnapshotInode& file) const;
   // Requires a range below the file's size.
   Task<Result<SnapshotChunk>> read_chunk(const SnapshotInode& file, ChunkRange range) const;
   // Returns fewer than `length` bytes only at the end of the file.
@@ -58,8 +63,5 @@ class SnapshotReader {
   Router& router_;
   SnapshotId id_;
 };
-
-// Returns the chunks of `file` that may hold data.
-IntervalSet get_possible_chunks(const SnapshotInode& file);
 
 }  // namespace shoal

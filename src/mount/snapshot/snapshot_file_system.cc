@@ -1,19 +1,24 @@
 #include "mount/snapshot/snapshot_file_system.h"
 
 #include <fcntl.h>
+#include <linux/xattr.h>
 
 #include <span>
 
+#include "base/runtime/async.h"
 #include "client/file_status.h"
 #include "mount/file_system.h"
-#include "posix/extended_attributes.h"
+#include "mount/operations/attribute_replies.h"
+#include "mount/operations/squashed_call.h"
+#include "mount/procfs/id_map.h"
 #include "posix/permissions.h"
 #include "protocol/inode_number.h"
 
 namespace shoal {
 namespace {
 
-constexpr double kCacheTimeoutSeconds = 24 * 3600;
+constexpr double kEntryTimeoutSeconds = 24 * 3600;
+constexpr Duration kOpenFilePollPeriod = 250ms;
 // seekdir can go back by this many entries.
 constexpr std::size_t kMaxKeptEntryCount = 262144;
 // The kernel's flag for the open of an execve.
@@ -24,15 +29,19 @@ SnapshotFileSystem& get_file_system(fuse_req_t handle) {
 }
 
 void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
-  connection->want |= connection->capable & (FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
+  // With FUSE_CAP_AUTO_INVAL_DATA, a read renews expired attributes.
+  connection->want |=
+      connection->capable & (FUSE_CAP_AUTO_INVAL_DATA | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_POSIX_ACL);
 }
 
 }  // namespace
 
-SnapshotFileSystem::SnapshotFileSystem(Client& client, SnapshotReader reader, SnapshotInode root,
-                                       bool squashes_root)
-    : client_(client), reader_(reader), squashes_root_(squashes_root) {
-  nodes_[FUSE_ROOT_ID] = std::make_shared<Node>(Node{std::move(root), reader_.get_root_id(), INT64_MAX});
+SnapshotFileSystem::SnapshotFileSystem(Client& client, KernelCaller& kernel, SnapshotReader reader,
+                                       SnapshotInode root, bool squashes_root)
+    : client_(client), kernel_(kernel), reader_(reader), squashes_root_(squashes_root) {
+  nodes_[FUSE_ROOT_ID] = make_node(std::move(root), reader_.get_root_id());
+  nodes_[FUSE_ROOT_ID]->lookup_count = INT64_MAX;
+  operations_.spawn(watch_open_files());
 }
 
 template <typename Operation, typename... Arguments>
@@ -50,9 +59,12 @@ Task<> SnapshotFileSystem::run_operation(fuse_req_t handle, Operation operation,
   Request request(loop, handle, make_caller(*fuse_req_ctx(handle), {}, squashes_root_),
                   /*is_repeated=*/false);
   request.enable_abandonment();
-  const Status status = co_await (this->*operation)(request, *node, std::move(arguments)...);
+  Status status = co_await lease_.wait_until_valid();
+  if (status) status = co_await (this->*operation)(request, *node, std::move(arguments)...);
   if (status) co_return;
-  if (!status.error().message.empty()) loop.get_logger().warn("{}", status.error().message);
+  // The router has logged an eviction.
+  if (!status.error().message.empty() && status.code() != ErrorCode::kEvicted)
+    loop.get_logger().warn("{}", status.error().message);
   request.send_reply(fuse_reply_err, to_errno(status.code()));
 }
 
@@ -95,6 +107,10 @@ fuse_lowlevel_ops SnapshotFileSystem::make_operation_table() {
     dispatch(handle, &SnapshotFileSystem::read_directory, node_id, file->fh,
              static_cast<std::uint64_t>(offset), size);
   };
+  table.release = [](fuse_req_t handle, NodeId node_id, fuse_file_info* /*file*/) {
+    get_file_system(handle).release_file(node_id);
+    fuse_reply_err(handle, 0);
+  };
   table.releasedir = [](fuse_req_t handle, NodeId /*node_id*/, fuse_file_info* file) {
     get_file_system(handle).directory_handles_.erase(file->fh);
     fuse_reply_err(handle, 0);
@@ -103,6 +119,40 @@ fuse_lowlevel_ops SnapshotFileSystem::make_operation_table() {
     dispatch(handle, &SnapshotFileSystem::get_usage, FUSE_ROOT_ID);
   };
   return table;
+}
+
+SnapshotFileSystem::NodePointer SnapshotFileSystem::make_node(SnapshotInode inode, InodeId parent_id) {
+  const bool has_extended_attributes = !inode.extended_attributes.empty();
+  if (has_extended_attributes)
+    recent_extended_attributes_[inode.attributes.inode_id] = std::exchange(inode.extended_attributes, {});
+  return std::make_shared<Node>(Node{std::move(inode), has_extended_attributes, parent_id});
+}
+
+bool SnapshotFileSystem::needs_call_checks(const Attributes& inode) const {
+  // The kernel gives a member of an unmapped group the permissions of others.
+  const bool may_exclude_group =
+      !inode.access_acl.empty() || (inode.mode & ~(inode.mode >> 3) & S_IRWXO) != 0;
+  return squashes_root_ || (may_exclude_group && !is_mapped_gid(inode.gid));
+}
+
+double SnapshotFileSystem::get_attribute_timeout(const Attributes& inode) const {
+  return needs_call_checks(inode) ? 0 : std::chrono::duration<double>(lease_.get_remaining_time()).count();
+}
+
+Task<> SnapshotFileSystem::watch_open_files() {
+  EventLoop& loop = reader_.get_router().get_loop();
+  Status status;
+  while (status.code() != ErrorCode::kEvicted) {
+    co_await sleep_for(loop, kOpenFilePollPeriod);
+    if (!open_file_counts_.empty()) status = co_await lease_.wait_until_valid();
+  }
+  const std::vector<KernelCaller::ByteRange> whole_file(1);
+  for (const auto open_file_counts = open_file_counts_; const auto& [node_id, count] : open_file_counts)
+    co_await kernel_.invalidate_pages(node_id, whole_file);
+}
+
+void SnapshotFileSystem::release_file(NodeId node_id) {
+  if (--open_file_counts_[node_id] == 0) open_file_counts_.erase(node_id);
 }
 
 void SnapshotFileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
@@ -115,24 +165,30 @@ void SnapshotFileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count)
 Task<Status> SnapshotFileSystem::look_up_name(Request& request, const Node& parent, std::string name) {
   SHOAL_CO_TRY(check_access(request.get_caller(), parent.inode.attributes, X_OK));
   Result<SnapshotInode> inode = co_await reader_.look_up(parent.inode.attributes, std::move(name));
-  // The kernel lets root search every directory, so a cached name would bypass root squash.
-  fuse_entry_param entry = {.attr_timeout = kCacheTimeoutSeconds,
-                            .entry_timeout = squashes_root_ ? 0 : kCacheTimeoutSeconds};
+  // A cached name would bypass the check above.
+  fuse_entry_param entry = {.entry_timeout =
+                                needs_call_checks(parent.inode.attributes) ? 0 : kEntryTimeoutSeconds};
   if (inode.code() != ErrorCode::kNotFound) {
     SHOAL_CO_TRY(inode);
     entry.ino = inode->attributes.inode_id;
     entry.attr = to_stat(inode->attributes);
+    entry.attr_timeout = get_attribute_timeout(inode->attributes);
   }
   if (!request.send_reply(fuse_reply_entry, &entry) || !inode) co_return {};
   NodePointer& node = nodes_[entry.ino];
-  if (!node) node = std::make_shared<Node>(Node{*std::move(inode), parent.inode.attributes.inode_id});
+  if (!node) node = make_node(*std::move(inode), parent.inode.attributes.inode_id);
   ++node->lookup_count;
   co_return {};
 }
 
 Task<Status> SnapshotFileSystem::get_attributes(Request& request, const Node& node) {
-  const struct stat status = to_stat(node.inode.attributes);
-  request.send_reply(fuse_reply_attr, &status, kCacheTimeoutSeconds);
+  const Attributes& inode = node.inode.attributes;
+  if (needs_call_checks(inode)) {
+    SHOAL_CO_TRY(co_await check_squashed_call(reader_.get_router().get_loop(), kernel_, request, inode,
+                                              reader_.get_root_id()));
+  }
+  const struct stat status = to_stat(inode);
+  request.send_reply(fuse_reply_attr, &status, get_attribute_timeout(inode));
   co_return {};
 }
 
@@ -141,23 +197,33 @@ Task<Status> SnapshotFileSystem::read_symlink(Request& request, const Node& node
   co_return {};
 }
 
+Task<Result<posix::AttributeList>> SnapshotFileSystem::fetch_extended_attributes(const Node& node) {
+  if (!node.has_extended_attributes) co_return posix::AttributeList();
+  const InodeId inode_id = node.inode.attributes.inode_id;
+  if (const posix::AttributeList* recent = recent_extended_attributes_.find(inode_id)) co_return *recent;
+  SHOAL_CO_ASSIGN(SnapshotInode inode, co_await reader_.get_inode(inode_id));
+  co_return recent_extended_attributes_[inode_id] = std::move(inode.extended_attributes);
+}
+
 Task<Status> SnapshotFileSystem::read_extended_attribute(Request& request, const Node& node,
                                                          std::optional<std::string> name,
                                                          std::size_t buffer_size) {
-  const SnapshotInode& inode = node.inode;
+  const Attributes& inode = node.inode.attributes;
   if (name) SHOAL_CO_TRY(posix::check_attribute_name(*name));
-  SHOAL_CO_ASSIGN(const std::string value,
-                  name ? posix::get_extended_attribute(request.get_caller(), inode.attributes,
-                                                       inode.extended_attributes, *name)
-                       : Result<std::string>(
-                             posix::list_extended_attributes(inode.attributes, inode.extended_attributes)));
-  if (buffer_size == 0) {
-    request.send_reply(fuse_reply_xattr, value.size());
-  } else if (value.size() > buffer_size) {
-    request.send_reply(fuse_reply_err, ERANGE);
-  } else {
-    request.send_reply(fuse_reply_buf, value.data(), value.size());
+  posix::AttributeList attributes;
+  if (!name || name->starts_with(XATTR_USER_PREFIX)) {
+    SHOAL_CO_ASSIGN(attributes, co_await fetch_extended_attributes(node));
   }
+  SHOAL_CO_ASSIGN(std::string value,
+                  name ? posix::get_extended_attribute(request.get_caller(), inode, attributes, *name)
+                       : Result<std::string>(posix::list_extended_attributes(inode, attributes)));
+  if (name == XATTR_NAME_POSIX_ACL_ACCESS) {
+    const std::size_t stored_size = value.size();
+    value = co_await remove_unmapped_entries(reader_.get_router().get_loop(), request, inode.gid, value);
+    if (value.size() != stored_size)
+      kernel_.prevent_reply_caching(inode.inode_id == reader_.get_root_id() ? FUSE_ROOT_ID : inode.inode_id);
+  }
+  reply_value(request, value, buffer_size);
   co_return {};
 }
 
@@ -169,8 +235,12 @@ Task<Status> SnapshotFileSystem::open_node(Request& request, const Node& node, i
   fuse_file_info file = {};
   file.keep_cache = 1;
   file.fh = ++last_handle_id_;
-  if (request.send_reply(fuse_reply_open, &file) && is_directory)
+  if (!request.send_reply(fuse_reply_open, &file)) co_return {};
+  if (is_directory) {
     directory_handles_[file.fh] = std::make_shared<DirectoryHandle>(reader_.get_router().get_loop());
+  } else {
+    ++open_file_counts_[node.inode.attributes.inode_id];
+  }
   co_return {};
 }
 
@@ -182,20 +252,27 @@ Task<Status> SnapshotFileSystem::read_file(Request& request, const Node& node, s
   co_return {};
 }
 
+Task<Result<std::shared_ptr<const IntervalSet>>> SnapshotFileSystem::fetch_data_chunks(const Node& node) {
+  const Attributes& file = node.inode.attributes;
+  if (file.hole_size == 0) co_return std::make_shared<const IntervalSet>(Interval{0, UINT32_MAX});
+  if (const auto* recent = recent_data_chunks_.find(file.inode_id)) co_return *recent;
+  SHOAL_CO_ASSIGN(IntervalSet chunks, co_await reader_.list_data_chunks(node.inode));
+  co_return recent_data_chunks_[file.inode_id] = std::make_shared<const IntervalSet>(std::move(chunks));
+}
+
 // Block maps have no versions, so only whole chunks count as holes.
 Task<Status> SnapshotFileSystem::seek_file(Request& request, const Node& node, std::uint64_t offset,
                                            int whence) {
   const Attributes& file = node.inode.attributes;
-  const IntervalSet chunks =
-      file.hole_size == 0 ? IntervalSet({0, UINT32_MAX}) : get_possible_chunks(node.inode);
-  const Interval* next = offset < file.size ? chunks.find_next(get_chunk_index(offset)) : nullptr;
+  SHOAL_CO_ASSIGN(const std::shared_ptr<const IntervalSet> chunks, co_await fetch_data_chunks(node));
+  const Interval* next = offset < file.size ? chunks->find_next(get_chunk_index(offset)) : nullptr;
   if (offset >= file.size || (whence == SEEK_DATA && next == nullptr)) {
     request.send_reply(fuse_reply_err, ENXIO);
     co_return {};
   }
   if (whence == SEEK_DATA) {
     offset = std::max(offset, get_chunk_start(next->begin));
-  } else if (chunks.contains(get_chunk_index(offset))) {
+  } else if (chunks->contains(get_chunk_index(offset))) {
     offset = std::min(file.size, get_chunk_start(next->end));
   }
   request.send_reply(fuse_reply_lseek, static_cast<off_t>(offset));

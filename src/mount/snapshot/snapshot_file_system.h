@@ -1,20 +1,27 @@
-// The operations of a read-only mount of one snapshot. Nothing in it ever changes, so the kernel caches
-// names, attributes and pages without limit, and no lease or watchdog is needed. A node id is its inode's id.
+// The operations of a read-only mount of one snapshot. A node id is its inode's id.
+//
+// Nothing in a snapshot ever changes, so the kernel keeps names and pages without limit. It checks an inode's
+// attributes before it uses either, and those expire with the SnapshotLease, so an eviction ends every call.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
 
+#include "base/common/generation_cache.h"
 #include "base/runtime/semaphore.h"
 #include "client/snapshots/snapshot_reader.h"
+#include "mount/kernel/kernel_caller.h"
 #include "mount/kernel/request.h"
+#include "mount/snapshot/snapshot_lease.h"
+#include "posix/extended_attributes.h"
 
 namespace shoal {
 
 class SnapshotFileSystem {
  public:
-  SnapshotFileSystem(Client& client, SnapshotReader reader, SnapshotInode root, bool squashes_root);
+  SnapshotFileSystem(Client& client, KernelCaller& kernel, SnapshotReader reader, SnapshotInode root,
+                     bool squashes_root);
 
   // The session's user data must be this object.
   static fuse_lowlevel_ops make_operation_table();
@@ -23,7 +30,8 @@ class SnapshotFileSystem {
   using NodeId = fuse_ino_t;
 
   struct Node {
-    SnapshotInode inode;
+    SnapshotInode inode;  // Without its extended attributes, which can take 128 KiB.
+    bool has_extended_attributes = false;
     InodeId parent_id = 0;
     std::uint64_t lookup_count = 0;
   };
@@ -45,15 +53,25 @@ class SnapshotFileSystem {
   template <typename Operation, typename... Arguments>
   Task<> run_operation(fuse_req_t handle, Operation operation, NodePointer node, Arguments... arguments);
 
+  NodePointer make_node(SnapshotInode inode, InodeId parent_id);
+  // True if the kernel can grant a caller more than `inode` does, so each of its checks must send a GETATTR.
+  [[nodiscard]] bool needs_call_checks(const Attributes& inode) const;
+  [[nodiscard]] double get_attribute_timeout(const Attributes& inode) const;
+  // A mapping causes no request, so this keeps the lease while files are open, and removes their pages after
+  // an eviction.
+  Task<> watch_open_files();
+  void release_file(NodeId node_id);
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
   Task<Status> look_up_name(Request& request, const Node& parent, std::string name);
   Task<Status> get_attributes(Request& request, const Node& node);
   Task<Status> read_symlink(Request& request, const Node& node);
+  Task<Result<posix::AttributeList>> fetch_extended_attributes(const Node& node);
   // Lists the names if `name` is absent.
   Task<Status> read_extended_attribute(Request& request, const Node& node, std::optional<std::string> name,
                                        std::size_t buffer_size);
   Task<Status> open_node(Request& request, const Node& node, int flags);
   Task<Status> read_file(Request& request, const Node& node, std::uint64_t offset, std::size_t length);
+  Task<Result<std::shared_ptr<const IntervalSet>>> fetch_data_chunks(const Node& node);
   Task<Status> seek_file(Request& request, const Node& node, std::uint64_t offset, int whence);
   Task<Status> read_directory(Request& request, const Node& node, std::uint64_t handle_id,
                               std::uint64_t offset, std::size_t buffer_size);
@@ -62,8 +80,13 @@ class SnapshotFileSystem {
   Task<Status> get_usage(Request& request, const Node& node);
 
   Client& client_;
+  KernelCaller& kernel_;
   SnapshotReader reader_;
+  SnapshotLease lease_{reader_};
   bool squashes_root_;
+  GenerationCache<InodeId, posix::AttributeList> recent_extended_attributes_{64};
+  GenerationCache<InodeId, std::shared_ptr<const IntervalSet>> recent_data_chunks_{64};
+  absl::flat_hash_map<NodeId, std::uint64_t> open_file_counts_;
   absl::flat_hash_map<NodeId, NodePointer> nodes_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directory_handles_;
   std::uint64_t last_handle_id_ = 0;

@@ -12,8 +12,9 @@
 
 namespace shoal {
 
-Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, const MountOptions& options,
-                            bool squashes_root, const std::function<void()>& report_ready) {
+Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& kernel,
+                            const MountOptions& options, bool squashes_root,
+                            const std::function<void()>& report_ready) {
   if (!options.metrics_address.empty())
     co_return Error{ErrorCode::kInvalidArgument, "the mount of a snapshot serves no metrics"};
   SHOAL_CO_ASSIGN(SnapshotSelector selector,
@@ -35,10 +36,11 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, const MountOpti
     unmount_fuse_session(session, mount_point);
     fuse_session_destroy(session);
   };
-  SnapshotFileSystem file_system(client, reader, std::move(root), squashes_root);
+  SnapshotFileSystem file_system(client, kernel, reader, std::move(root), squashes_root);
   SHOAL_CO_TRY(mount_fuse_session(options.mount_point, make_fuse_options(options),
                                   SnapshotFileSystem::make_operation_table(), &file_system, session));
   mount_point.device = get_file_id(AT_FDCWD, options.mount_point).first;
+  SHOAL_CO_TRY(kernel.attach_device(fuse_session_fd(session), options.mount_point));
   const Promise<bool> ended(loop);
   const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(fuse_session_fd(session), [&] {
     const int size = fuse_session_receive_buf(session, &buffer);

@@ -5,12 +5,14 @@
 
 #include "base/runtime/asio_event_loop.h"
 #include "client/client.h"
+#include "mount/kernel/kernel_caller.h"
 #include "mount/mount_options.h"
 
 namespace shoal {
 
 // Returns after an unmount or a termination signal. Requires options.shows_snapshot() and a connected client.
-Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, const MountOptions& options,
-                            bool squashes_root, const std::function<void()>& report_ready);
+Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& kernel,
+                            const MountOptions& options, bool squashes_root,
+                            const std::function<void()>& report_ready);
 
 }  // namespace shoal

@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kMaxClockDrift = 2s;
 // Leaves time for the requests between a `prepare` and the change that it prepares.
 constexpr Duration kEmptyCatalogLifetime = 30s;
-// A wall clock that jumps back and forth takes at most this many snapshots in a period.
+// A wall clock that jumps back and forth takes a snapshot of an earlier period at most this often in a
+// period.
 constexpr int kMaxSnapshotsPerPeriod = 12;
 // Weeks start on a Monday, and the Unix epoch was a Thursday.
 constexpr Duration kPeriodOrigin = 4 * 24h;
@@ -104,6 +105,7 @@ void run_schedule(const SetState& state, pb::SnapshotCatalog& catalog, const pb:
                       state.get_counters().clock_offset());
   const auto latest = std::find_if(snapshots.rbegin(), snapshots.rend(), is_scheduled);
   if (latest == snapshots.rend() ||
+      (state.command_version >= 4 && get_period_index(time) > get_period_index(Duration(latest->time()))) ||
       (get_period_index(time) != get_period_index(Duration(latest->time())) &&
        Duration(catalog.uptime() - latest->uptime()) >= period / kMaxSnapshotsPerPeriod)) {
     std::string name = fmt::format("{}-{:%Y-%m-%d-%H%M}", get_schedule_name(schedule.period_s()),

@@ -60,7 +60,7 @@ Task<Status> copy_location(TreeCommand& command, const CopyOptions& options,
   } else if (host_source != nullptr) {
     SHOAL_CO_ASSIGN(source, tree::open_host_source(threads, *host_source, mount_devices));
   } else {
-    source = tree::open_snapshot_source(std::get<tree::SnapshotLocation>(source_location));
+    source = tree::open_snapshot_source(std::get<tree::SnapshotLocation>(source_location), command.progress);
   }
   if (options.destination.ends_with('/') && !S_ISDIR(source.entry.file_type)) {
     co_return Error{ErrorCode::kNotDirectory,

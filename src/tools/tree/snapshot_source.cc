@@ -17,14 +17,30 @@ namespace {
 
 constexpr std::size_t kReadAheadChunkCount = 8;
 
+// A defragmentation fills small holes with zeros, and only the block map, which has no versions, keeps them.
+IntervalSet find_nonzero_ranges(const SnapshotChunk& chunk) {
+  const std::string_view content = chunk.content.view();
+  IntervalSet blocks;
+  for (std::uint32_t offset = 0; offset < content.size(); offset += kFileBlockSize) {
+    if (content.substr(offset, kFileBlockSize).find_first_not_of('\0') != std::string_view::npos)
+      blocks.add({offset, static_cast<std::uint32_t>(offset + kFileBlockSize)});
+  }
+  return blocks.intersect(chunk.data_ranges);
+}
+
 class SnapshotExtentReader final : public ExtentReader {
  public:
-  SnapshotExtentReader(const SnapshotReader& reader, SnapshotInode file)
-      : reader_(reader), file_(std::move(file)), chunk_indexes_(get_possible_chunks(file_)) {}
+  SnapshotExtentReader(const SnapshotReader& reader, const Progress& progress, SnapshotInode file)
+      : reader_(reader), progress_(progress), file_(std::move(file)) {}
 
   Task<Result<DataExtent>> read_extent() override {
-    while (extents_.empty() && chunk_indexes_.find_next(next_index_) != nullptr)
+    if (!chunk_indexes_) {
+      SHOAL_CO_ASSIGN(chunk_indexes_, co_await reader_.list_data_chunks(file_));
+    }
+    while (extents_.empty() && chunk_indexes_->find_next(next_index_) != nullptr) {
+      if (progress_.is_stopping) co_return ErrorCode::kInterrupted;
       SHOAL_CO_TRY(co_await read_next_chunks());
+    }
     if (extents_.empty()) co_return DataExtent();
     DataExtent extent = std::move(extents_.front());
     extents_.pop_front();
@@ -33,7 +49,7 @@ class SnapshotExtentReader final : public ExtentReader {
 
  private:
   Task<Status> read_next_chunks() {
-    const Interval interval = *chunk_indexes_.find_next(next_index_);
+    const Interval interval = *chunk_indexes_->find_next(next_index_);
     const ChunkIndex first_index = std::max(next_index_, interval.begin);
     const auto end_index = std::min<ChunkIndex>(interval.end, first_index + kReadAheadChunkCount);
     std::vector<Task<Result<SnapshotChunk>>> reads;
@@ -43,7 +59,9 @@ class SnapshotExtentReader final : public ExtentReader {
     for (const Result<SnapshotChunk>& chunk :
          co_await await_all(reader_.get_router().get_loop(), std::move(reads))) {
       SHOAL_CO_TRY(chunk);
-      for (const Interval& range : chunk->data_ranges.get_intervals()) {
+      const IntervalSet ranges =
+          file_.attributes.hole_size == 0 ? chunk->data_ranges : find_nonzero_ranges(*chunk);
+      for (const Interval& range : ranges.get_intervals()) {
         extents_.push_back({get_chunk_start(next_index_) + range.begin,
                             chunk->content.slice(range.begin, range.end - range.begin)});
       }
@@ -53,8 +71,9 @@ class SnapshotExtentReader final : public ExtentReader {
   }
 
   const SnapshotReader& reader_;
+  const Progress& progress_;
   SnapshotInode file_;
-  IntervalSet chunk_indexes_;
+  std::optional<IntervalSet> chunk_indexes_;
   ChunkIndex next_index_ = 0;
   std::deque<DataExtent> extents_;
 };
@@ -62,8 +81,9 @@ class SnapshotExtentReader final : public ExtentReader {
 class SnapshotSource final : public SourceDirectory {
  public:
   // The parent of the copy's root has no stream.
-  SnapshotSource(const SnapshotLocation& root, std::unique_ptr<DirectoryStream> stream)
-      : root_(root), stream_(std::move(stream)) {}
+  SnapshotSource(const SnapshotLocation& root, const Progress& progress,
+                 std::unique_ptr<DirectoryStream> stream)
+      : root_(root), progress_(progress), stream_(std::move(stream)) {}
 
   Task<Result<std::vector<DirectoryEntry>>> read_page() override { return read_interleaved_pages(*stream_); }
 
@@ -81,7 +101,7 @@ class SnapshotSource final : public SourceDirectory {
     const Attributes& attributes = file.metadata.attributes;
     if (!S_ISREG(attributes.mode) || attributes.size == 0) co_return std::move(file);
     if (attributes.size > kChunkSize || attributes.hole_size != 0) {
-      file.reader = std::make_unique<SnapshotExtentReader>(root_.reader, std::move(inode));
+      file.reader = std::make_unique<SnapshotExtentReader>(root_.reader, progress_, std::move(inode));
     } else {
       SHOAL_CO_ASSIGN(file.content, co_await root_.reader.read_content(inode, 0, attributes.size));
     }
@@ -93,7 +113,7 @@ class SnapshotSource final : public SourceDirectory {
     SHOAL_CO_ASSIGN(const SnapshotInode inode, co_await take_inode(entry.inode_id));
     SHOAL_CO_ASSIGN(metadata, make_metadata(inode));
     co_return std::unique_ptr<SourceDirectory>(
-        std::make_unique<SnapshotSource>(root_, root_.reader.open_directory(inode.attributes)));
+        std::make_unique<SnapshotSource>(root_, progress_, root_.reader.open_directory(inode.attributes)));
   }
 
  private:
@@ -112,44 +132,47 @@ class SnapshotSource final : public SourceDirectory {
   }
 
   const SnapshotLocation& root_;
+  const Progress& progress_;
   std::unique_ptr<DirectoryStream> stream_;
   GenerationCache<InodeId, SnapshotInode> recent_inodes_{1024};  // Between get_status and open_file.
 };
 
-// Returns the names from the volume's root.
-Task<Result<std::deque<std::string>>> list_path_names(const VolumeLocation& start, std::string path) {
-  const posix::NameHint get_no_hint = [](InodeId /*directory_id*/) { return std::string(); };
-  SHOAL_CO_ASSIGN(std::vector<posix::PathStep> steps,
-                  co_await posix::find_directory_path(start.client, start.directory.inode_id, get_no_hint));
+Result<std::deque<std::string>> split_path(const std::string& path) {
   std::deque<std::string> names;
-  for (posix::PathStep& step : steps) names.push_back(std::move(step.name));
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(path, '/', absl::SkipEmpty()))) {
-    if (name == "..")
-      co_return Error{ErrorCode::kInvalidArgument, "a path in a snapshot must not contain .."};
+    if (name == "..") return Error{ErrorCode::kInvalidArgument, "a path in a snapshot must not contain .."};
     if (name != kOwnName) names.emplace_back(name);
   }
-  co_return names;
+  return names;
 }
 
-// Removes the path of the project from `names`.
-Task<Result<InodeId>> find_project(Client& client, const Caller& caller, std::deque<std::string>& names) {
-  Result<Attributes> inode = co_await client.get_permissions(kRootInodeId);
-  for (auto name = names.begin(); name != names.end() && inode && S_ISDIR(inode->mode); ++name) {
-    inode = co_await look_up_entry(client, caller, *inode, *name);
+// Turns `names`, a path from `start.directory`, into the path from the root of its project. The caller has
+// reached that directory, and needs no permission on its ancestors.
+Task<Result<InodeId>> find_project(const VolumeLocation& start, std::deque<std::string>& names) {
+  Result<Attributes> inode = start.directory;
+  for (auto name = names.begin();
+       name != names.end() && inode && S_ISDIR(inode->mode) && inode->project_id == 0; ++name) {
+    inode = co_await look_up_entry(start.client, start.caller, *inode, *name);
     if (!inode || inode->project_id != inode->inode_id) continue;
     names.erase(names.begin(), name + 1);
     co_return inode->project_id;
   }
   if (inode.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(inode);
-  co_return InodeId{0};
+  const posix::NameHint get_no_hint = [](InodeId /*directory_id*/) { return std::string(); };
+  SHOAL_CO_ASSIGN(std::vector<posix::PathStep> steps,
+                  co_await posix::find_directory_path(start.client, start.directory.inode_id, get_no_hint));
+  const InodeId project_id = start.directory.project_id;
+  for (; !steps.empty() && steps.back().directory.inode_id != project_id; steps.pop_back())
+    names.push_front(std::move(steps.back().name));
+  co_return project_id;
 }
 
 }  // namespace
 
 Task<Result<SnapshotLocation>> resolve_snapshot_path(const VolumeLocation& start, std::string path,
                                                      SnapshotSelector selector) {
-  SHOAL_CO_ASSIGN(std::deque<std::string> names, co_await list_path_names(start, std::move(path)));
-  SHOAL_CO_ASSIGN(const InodeId project_id, co_await find_project(start.client, start.caller, names));
+  SHOAL_CO_ASSIGN(std::deque<std::string> names, split_path(path));
+  SHOAL_CO_ASSIGN(const InodeId project_id, co_await find_project(start, names));
   const Result<SnapshotReader> reader =
       co_await open_snapshot(start.client.get_router(), project_id, std::move(selector));
   if (!reader && project_id == 0) {
@@ -173,8 +196,8 @@ Task<Result<SnapshotLocation>> resolve_snapshot_path(const VolumeLocation& start
   co_return SnapshotLocation{*reader, start.caller, std::move(entry)};
 }
 
-CopySource open_snapshot_source(const SnapshotLocation& location) {
-  return {std::make_unique<SnapshotSource>(location, nullptr), location.entry};
+CopySource open_snapshot_source(const SnapshotLocation& location, const Progress& progress) {
+  return {std::make_unique<SnapshotSource>(location, progress, nullptr), location.entry};
 }
 
 }  // namespace shoal::tree

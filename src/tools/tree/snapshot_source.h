@@ -18,7 +18,7 @@ struct SnapshotLocation {
 Task<Result<SnapshotLocation>> resolve_snapshot_path(const VolumeLocation& start, std::string path,
                                                      SnapshotSelector selector);
 
-// `location` outlives the result.
-CopySource open_snapshot_source(const SnapshotLocation& location);
+// The arguments outlive the result.
+CopySource open_snapshot_source(const SnapshotLocation& location, const Progress& progress);
 
 }  // namespace shoal::tree
