@@ -17,7 +17,8 @@ The mount decodes at the four places where it reads a number from the kernel, so
 | Permute all 64 bits | A double would keep 53 random bits of one directory's files, not 37. But 0 (an empty entry for `readdir`) and 1 (the kernel's first number for a root) need care, and the number would no longer show its slot. 37 bits are more than `cpio` keeps |
 | Permute the counter, keyed by the slot | Chosen. Slot 0 has the key 0, and the second multiplier is the inverse that maps 1 to 1 |
 
-**Cost.** Every file's number changes once, at the upgrade, so `tar --listed-incremental`, restic and borg read everything again. Administrators' commands print ids, which no longer equal `ls -i`.
+**Cost.** Every file's number changes once, at the upgrade, so `tar --listed-incremental`, restic and borg read everything again. `fsck`, `top` and `locate` print the same numbers as `ls -i`; their first version printed ids (`commands-print-inode-numbers`).
+The ids of projects, and the inodes in logs and in the messages of clients and servers, remain ids.
 Chance collisions remain: n files have a pair with equal low 32 bits with a probability of about n²/2³³, as on any file system with 64-bit numbers.
 
 **Tests.** The script and its variant `node`, and `InodeNumberTest`, which counts collisions for four distributions over slots.

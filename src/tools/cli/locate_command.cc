@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/common/escape.h"
+#include "protocol/inode_number.h"
 #include "tools/admin/file_locator.h"
 #include "tools/admin/layout_discovery.h"
 #include "tools/cli/admin_command.h"
@@ -30,7 +31,7 @@ Json describe_location(const std::string& path, const FileLocation& location, co
   for (const auto& [set_id, count] : location.chunk_counts)
     chunks.emplace_back(describe_set(layout, set_id))["chunk_count"] = count;
   return {{"path", escape_name(path)},
-          {"inode_id", attributes.inode_id()},
+          {"inode_id", encode_inode_number(attributes.inode_id())},
           {"size", attributes.size()},
           {"wide_directory", attributes.directory().spread() == pb::SPREAD_WIDE},
           {"entry", location.entry_slot ? describe_slot(layout, *location.entry_slot) : Json()},

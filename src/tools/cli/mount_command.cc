@@ -1,6 +1,7 @@
 #include "mount/mount.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/tree/snapshot_operand.h"
 
 namespace shoal {
 namespace {
@@ -37,10 +38,12 @@ void add_mount_command(CLI::App& parent) {
           "Show only the project at this path from the root of the volume. It is no security boundary")
       ->type_name("PATH");
   command.add_option("--snapshot", options.snapshot_name, "Show this snapshot of the project, read-only")
-      ->type_name("NAME");
+      ->type_name("NAME")
+      ->check(check_snapshot_name);
   command
       .add_option("--at", options.snapshot_time, "Show the project as it was at this time of its undo window")
-      ->type_name("TIME");
+      ->type_name("TIME")
+      ->check(check_snapshot_time);
   command.add_flag("-f,--foreground", options.is_foreground, "Run until unmounted, and log to stderr");
   command.add_option("--log-file", options.log_path, "Append the log to this file instead of syslog")
       ->default_str("");

@@ -4,6 +4,7 @@
 
 #include "base/common/escape.h"
 #include "base/runtime/async.h"
+#include "protocol/inode_number.h"
 #include "tools/admin/directory_paths.h"
 #include "tools/admin/layout_discovery.h"
 #include "tools/cli/activity_output.h"
@@ -43,8 +44,8 @@ Task<Json> describe_directories(DirectoryPathFinder& path_finder, const VolumeAc
   Json directories = Json::array();
   for (const InodeId directory_id : directory_ids) {
     const Json path = paths.contains(directory_id) ? Json(escape_name(paths.at(directory_id))) : Json();
-    directories.push_back(
-        add_rates({{"path", path}, {"inode_id", directory_id}}, activity.directories.at(directory_id)));
+    directories.push_back(add_rates({{"path", path}, {"inode_id", encode_inode_number(directory_id)}},
+                                    activity.directories.at(directory_id)));
   }
   co_return directories;
 }

@@ -1,6 +1,7 @@
 #include "tools/fsck/ancestor_check.h"
 
 #include <algorithm>
+#include "protocol/inode_number.h"
 
 namespace shoal::fsck {
 
@@ -13,8 +14,8 @@ Task<Status> AncestorCheck::check_ancestors(InodeId directory_id) {
   if (repeated_cycle != cycle || !report_.cyclic_directory_ids.insert(first_id).second) co_return {};
   checked_ids_.insert(first_id);
   report_.add_fault(
-      {FaultKind::kUnreachableDirectory,
-       fmt::format("directory {} is its own ancestor: cycle_length={}", first_id, cycle.size())});
+      {FaultKind::kUnreachableDirectory, fmt::format("directory {} is its own ancestor: cycle_length={}",
+                                                     encode_inode_number(first_id), cycle.size())});
   co_return {};
 }
 

@@ -1,5 +1,6 @@
 #include "tools/fsck/damaged_files.h"
 
+#include "protocol/inode_number.h"
 #include "tools/fsck/fault_paths.h"
 #include "tools/fsck/record_decoder.h"
 #include "tools/fsck/volume_reader.h"
@@ -43,7 +44,8 @@ Task<Status> add_damaged_files(Router& router, std::uint32_t page_size, FsckRepo
   SHOAL_CO_TRY(co_await scan_volume(router, page_size, find_owners, kExtentTables));
   for (const auto& [inode_id, blob_count] : finder.get_blob_counts()) {
     report.add_fault({FaultKind::kReplicaUnavailable,
-                      fmt::format("inode {} has damaged data: unrepairable_count={}", inode_id, blob_count),
+                      fmt::format("inode {} has damaged data: unrepairable_count={}",
+                                  encode_inode_number(inode_id), blob_count),
                       inode_id});
   }
   co_return co_await add_fault_paths(router, page_size, report);

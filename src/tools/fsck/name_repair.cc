@@ -125,8 +125,8 @@ class NameRepair {
     const Status status = co_await repair;
     if (status || status.code() == ErrorCode::kTimeout || status.code() == ErrorCode::kUnavailable)
       co_return status;
-    session_.get_loop().get_logger().warn("recovery: cannot name inode {} in this pass: {}", inode_id,
-                                          status.error().to_string());
+    session_.get_loop().get_logger().warn("recovery: cannot name inode {} in this pass: {}",
+                                          encode_inode_number(inode_id), status.error().to_string());
     co_return {};
   }
 
@@ -160,7 +160,7 @@ class NameRepair {
     request.mutable_repair_directory()->set_project_id(*project_id);
     const SlotSet home_slots(Interval{get_slot(directory_id), get_slot(directory_id) + 1});
     SHOAL_CO_TRY(co_await session_.router.call_owners(home_slots, request));
-    record_repair(fmt::format("created the lost wide directory {}", directory_id));
+    record_repair(fmt::format("created the lost wide directory {}", encode_inode_number(directory_id)));
     co_return {};
   }
 
@@ -209,7 +209,8 @@ class NameRepair {
         scan.mutable_scan_records()->set_begin(page.response.next_key());
       }
     }
-    record_repair(fmt::format("removed the wide entries of the narrow directory {}", directory_id));
+    record_repair(fmt::format("removed the wide entries of the narrow directory {}",
+                              encode_inode_number(directory_id)));
     co_return {};
   }
 
@@ -280,7 +281,8 @@ class NameRepair {
     };
     SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
     record_repair(fmt::format("removed the former name \"{}\" of inode {} from directory {}",
-                              escape_name(location.name), inode.inode_id, location.directory_id));
+                              escape_name(location.name), encode_inode_number(inode.inode_id),
+                              encode_inode_number(location.directory_id)));
     co_return {};
   }
 
@@ -294,7 +296,7 @@ class NameRepair {
       co_return co_await transaction.commit({});
     };
     SHOAL_CO_TRY(co_await Transaction::run(session_, plan));
-    record_repair(fmt::format("raised the link count of inode {} to {}", inode.inode_id,
+    record_repair(fmt::format("raised the link count of inode {} to {}", encode_inode_number(inode.inode_id),
                               inode.link_count + added_count));
     co_return {};
   }
@@ -384,7 +386,8 @@ class NameRepair {
     } else {
       naming_directory_ids_[inode.inode_id] = {kept.directory_id};
       record_repair(fmt::format("made entry \"{}\" of directory {} the only name of directory {}",
-                                escape_name(kept.name), kept.directory_id, inode.inode_id));
+                                escape_name(kept.name), encode_inode_number(kept.directory_id),
+                                encode_inode_number(inode.inode_id)));
     }
     co_return {};
   }
@@ -482,8 +485,8 @@ class NameRepair {
   }
 
   void record_new_name(InodeId inode_id, const Location& location) {
-    record_repair(
-        fmt::format("gave inode {} the name /{}/{}", inode_id, lost_and_found_name_, location.name));
+    record_repair(fmt::format("gave inode {} the name /{}/{}", encode_inode_number(inode_id),
+                              lost_and_found_name_, location.name));
   }
 
   void record_repair(const std::string& message) {

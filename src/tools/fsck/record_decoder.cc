@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/common/escape.h"
+#include "protocol/inode_number.h"
 #include "state/history/versions.h"
 
 namespace shoal::fsck {
@@ -47,7 +48,7 @@ std::optional<Fault> decode_inode(const pb::Record& record, RecordVisitor& visit
   const pb::Attributes& attributes = inode.attributes();
   if (attributes.inode_id() != parse_inode_id(record.key())) {
     return make_fault(FaultKind::kMisplacedRecord, record,
-                      fmt::format("it holds inode {}", attributes.inode_id()));
+                      fmt::format("it holds inode {}", encode_inode_number(attributes.inode_id())));
   }
   if (S_ISDIR(attributes.mode()) != attributes.has_directory()) {
     return make_fault(FaultKind::kMalformedRecord, record,
@@ -82,9 +83,9 @@ std::optional<Fault> decode_chunk(const pb::Record& record, RecordVisitor& visit
   // The epoch of all of the file's chunks in one slot.
   if (name.index == 0 && chunk.extents().empty() && chunk.data_epoch() != 0) return std::nullopt;
   if (name.index == 0 || record.key() != make_chunk_key(name.inode_id, name.index)) {
-    return make_fault(
-        FaultKind::kMisplacedRecord, record,
-        fmt::format("chunk {} of inode {} does not belong at this key", name.index, name.inode_id));
+    return make_fault(FaultKind::kMisplacedRecord, record,
+                      fmt::format("chunk {} of inode {} does not belong at this key", name.index,
+                                  encode_inode_number(name.inode_id)));
   }
   visitor.visit_chunk(name, chunk);
   return decode_extents(record, name, chunk, visitor);

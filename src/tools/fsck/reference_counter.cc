@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/common/escape.h"
+#include "protocol/inode_number.h"
 
 namespace shoal::fsck {
 namespace {
@@ -107,25 +108,26 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
     return finding;
   }
   if (inode.attributes->is_suspect() && inode.attributes->link_count() != 0)
-    add_fault(finding, FaultKind::kSuspectContent, "inode {} may have lost data", inode_id);
+    add_fault(finding, FaultKind::kSuspectContent, "inode {} may have lost data",
+              encode_inode_number(inode_id));
   if (!IntervalSet(inode.attributes->stripes().reserved_bounds()).contains(inode.chunk_indexes)) {
     add_fault(finding, FaultKind::kUnreservedChunk,
-              "inode {} has chunks outside its reserved ranges: change_time={}", inode_id,
-              inode.attributes->change_time());
+              "inode {} has chunks outside its reserved ranges: change_time={}",
+              encode_inode_number(inode_id), inode.attributes->change_time());
   }
   if (const std::uint64_t epoch = inode.attributes->stripes().data_epoch(); inode.max_chunk_epoch > epoch) {
     add_fault(finding, FaultKind::kInconsistentContent,
-              "inode {} has data_epoch={}, and a chunk with data_epoch={}: change_time={}", inode_id, epoch,
-              inode.max_chunk_epoch, inode.attributes->change_time());
+              "inode {} has data_epoch={}, and a chunk with data_epoch={}: change_time={}",
+              encode_inode_number(inode_id), epoch, inode.max_chunk_epoch, inode.attributes->change_time());
   }
   for (const std::uint64_t project_id : inode.chunk_project_ids) {
     if (project_id == inode.attributes->project_id()) continue;
-    add_fault(finding, FaultKind::kProjectId, "inode {} of project {} has a chunk of project {}", inode_id,
-              inode.attributes->project_id(), project_id);
+    add_fault(finding, FaultKind::kProjectId, "inode {} of project {} has a chunk of project {}",
+              encode_inode_number(inode_id), inode.attributes->project_id(), project_id);
   }
   if (inode.attributes->link_count() == 0 && !inode.unlinked_at) {
     add_fault(finding, FaultKind::kMissingOrphanRecord, "inode {} has no links and no orphan record",
-              inode_id);
+              encode_inode_number(inode_id));
   }
   return finding;
 }
@@ -134,7 +136,8 @@ void ReferenceCounter::check_references(InodeId inode_id, const InodeCounts& ino
   for (const Reference& reference : inode.references) {
     const auto add_entry_fault = [&](FaultKind kind, std::string_view problem) {
       add_fault(finding, kind, "entry \"{}\" of directory {} (created_at={}) names inode {}, {}",
-                escape_name(reference.name), reference.directory_id, reference.created_at, inode_id, problem);
+                escape_name(reference.name), encode_inode_number(reference.directory_id),
+                reference.created_at, encode_inode_number(inode_id), problem);
     };
     if (!inode.attributes) {
       add_entry_fault(FaultKind::kMissingInode, "which is missing");
@@ -156,7 +159,7 @@ void ReferenceCounter::check_references(InodeId inode_id, const InodeCounts& ino
   if (inode.references.size() == expected_count) return;
   const bool is_unreachable = inode.attributes->has_directory() && inode.references.empty();
   add_fault(finding, is_unreachable ? FaultKind::kUnreachableDirectory : FaultKind::kLinkCount,
-            "inode {} is named by {} entries instead of {}: change_time={}", inode_id,
+            "inode {} is named by {} entries instead of {}: change_time={}", encode_inode_number(inode_id),
             inode.references.size(), expected_count, inode.attributes->change_time());
 }
 
@@ -185,7 +188,7 @@ void ReferenceCounter::check_entries(InodeId inode_id, const InodeCounts& inode,
   if (!inode.attributes || !inode.attributes->has_directory() || inode.attributes->link_count() == 0) {
     if (const std::uint64_t count = inode.narrow_entry_count + inode.wide_entry_count; count > 0) {
       add_fault(finding, FaultKind::kMissingDirectory, "{} entries belong to directory {}, which is missing",
-                count, inode_id);
+                count, encode_inode_number(inode_id));
     }
     return;
   }
@@ -193,12 +196,13 @@ void ReferenceCounter::check_entries(InodeId inode_id, const InodeCounts& inode,
   const bool is_wide = directory.spread() == pb::SPREAD_WIDE;
   if (is_wide ? inode.narrow_entry_count > 0
               : directory.spread() == pb::SPREAD_NARROW && inode.wide_entry_count > 0) {
-    add_fault(finding, FaultKind::kEntryTable, "directory {} with {} has entries in the {} table", inode_id,
-              pb::Spread_Name(directory.spread()), is_wide ? "narrow" : "wide");
+    add_fault(finding, FaultKind::kEntryTable, "directory {} with {} has entries in the {} table",
+              encode_inode_number(inode_id), pb::Spread_Name(directory.spread()),
+              is_wide ? "narrow" : "wide");
   }
   if (!is_wide && inode.narrow_entry_count != directory.entry_count()) {
     add_fault(finding, FaultKind::kEntryCount,
-              "directory {} has {} entries but entry_count={}: change_time={}", inode_id,
+              "directory {} has {} entries but entry_count={}: change_time={}", encode_inode_number(inode_id),
               inode.narrow_entry_count, directory.entry_count(), inode.attributes->change_time());
   }
 }
@@ -211,11 +215,11 @@ Finding ReferenceCounter::evaluate_blob(BlobName name, const BlobCounts& blob) {
   } else if (!blob.size) {
     add_fault(finding, FaultKind::kMissingBlob,
               "chunk {} of inode {} names blob {} of slot {}, which is missing", blob.chunk.index,
-              blob.chunk.inode_id, name.id, name.slot);
+              encode_inode_number(blob.chunk.inode_id), name.id, name.slot);
   } else if (*blob.size < blob.referenced_end) {
     add_fault(finding, FaultKind::kShortBlob,
               "chunk {} of inode {} needs {} bytes of blob {} of slot {}, which has {}", blob.chunk.index,
-              blob.chunk.inode_id, blob.referenced_end, name.id, name.slot, *blob.size);
+              encode_inode_number(blob.chunk.inode_id), blob.referenced_end, name.id, name.slot, *blob.size);
   }
   return finding;
 }

@@ -174,14 +174,14 @@ def check_commands(cluster, root, base_name):
     changes = read_nul_list("snapshot", "diff", "--config", cluster.admin_config, "/project", base_name, "last")
     files = [change for change in changes if not os.path.isdir(f"{root}/{change[5:]}")]
     problems = [] if files == ["copy ./quiet/new"] and "copy ./quiet" in changes else [f"one new file gave {changes}"]
-    for message, *arguments in (
-        ("newer than", "/project", "last", base_name),
-        ("no snapshot", "/project", "missing", "last"),
-        ("must have 1 to 128", "/project", "", "last"),
-        ("not the root of its project", "/project/quiet", base_name, "last"),
+    for exit_code, message, *arguments in (
+        (1, "newer than", "/project", "last", base_name),
+        (1, "no snapshot", "/project", "missing", "last"),
+        (2, "must have 1 to 128", "/project", "", "last"),
+        (1, "not the root of its project", "/project/quiet", base_name, "last"),
     ):
         result = cluster.run_admin("snapshot", "diff", *arguments, is_quiet=True)
-        if result.returncode != 1 or message not in result.stderr or result.stdout:
+        if result.returncode != exit_code or message not in result.stderr or result.stdout:
             problems.append(f"{arguments} gave {result.returncode}: {result.stderr}")
     return problems
 

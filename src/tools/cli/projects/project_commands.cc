@@ -1,4 +1,5 @@
 #include <charconv>
+#include <climits>
 
 #include "base/common/escape.h"
 #include "base/settings/quantity.h"
@@ -121,14 +122,16 @@ Task<Status> change_project(ProjectSession& session, ProjectOptions options) {
   // A full volume admits this change in any case.
   SHOAL_CO_TRY(co_await apply_policy(session, root.inode_id, options));
   options.changes.set_project_id(root.inode_id);
-  options.changes.set_path(options.path);
+  // The recorded path is only a hint, and a rename can give a project a longer one than a record holds.
+  options.changes.set_path(options.path.substr(0, PATH_MAX));
   SHOAL_CO_TRY(co_await session.client.set_project(options.changes));
   // A set that does not answer learns the limits with its next report.
   pb::GetProjectUsage query;
   query.set_project_id(root.inode_id);
   query.set_expires_statuses(true);
   co_await survey_projects(session.router, query);
-  SHOAL_CO_ASSIGN(const pb::ProjectStatus status, co_await session.client.get_project(root.inode_id));
+  SHOAL_CO_ASSIGN(pb::ProjectStatus status, co_await session.client.get_project(root.inode_id));
+  status.mutable_project()->set_path(options.path);
   print_project(session, "Changed", status.project());
   co_return {};
 }

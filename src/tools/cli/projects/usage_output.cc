@@ -40,7 +40,8 @@ Task<> update_paths(ProjectSession& session, std::vector<pb::Project>& projects)
   for (std::size_t index = 0; index < projects.size(); ++index) {
     if (!are_current[index]) renamed_ids.push_back(projects[index].project_id());
   }
-  DirectoryPathFinder finder(session.router);
+  // Every set has answered the survey, and the search of a large directory can outlast its short timeout.
+  DirectoryPathFinder finder(session.client.get_router());
   const std::map<InodeId, std::string> paths = co_await finder.find_paths(std::move(renamed_ids), {});
   for (pb::Project& project : projects) {
     if (const auto path = paths.find(project.project_id()); path != paths.end())

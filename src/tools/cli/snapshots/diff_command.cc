@@ -4,6 +4,7 @@
 #include "client/snapshots/snapshot_catalogs.h"
 #include "tools/cli/projects/project_session.h"
 #include "tools/cli/tree/list_writer.h"
+#include "tools/cli/tree/snapshot_operand.h"
 #include "tools/tree/snapshot_diff.h"
 
 namespace shoal {
@@ -17,7 +18,6 @@ struct DiffOptions {
 };
 
 Task<Result<SnapshotReader>> open_named_snapshot(Client& client, InodeId project_id, std::string name) {
-  SHOAL_CO_TRY(validate_snapshot_name(name));
   SnapshotSelector selector{.name = std::move(name)};
   co_return co_await open_snapshot(client.get_router(), project_id, std::move(selector));
 }
@@ -62,8 +62,8 @@ void add_snapshot_diff_command(CLI::App& group) {
       {"shoal snapshot diff --config admin.toml /genomes monday tuesday"},
       [options](ProjectSession& session) { return run_diff_command(session, *options); });
   add_project_path(command, options->path)->required();
-  command.add_option("A", options->base_name, "The earlier snapshot")->required();
-  command.add_option("B", options->target_name, "The later snapshot")->required();
+  command.add_option("A", options->base_name, "The earlier snapshot")->required()->check(check_snapshot_name);
+  command.add_option("B", options->target_name, "The later snapshot")->required()->check(check_snapshot_name);
   add_print0_option(command, options->prints_nul);
 }
 

@@ -5,6 +5,7 @@
 #include "tools/cli/projects/project_session.h"
 #include "tools/cli/snapshots/diff_command.h"
 #include "tools/cli/snapshots/policy_options.h"
+#include "tools/cli/tree/snapshot_operand.h"
 
 namespace shoal {
 namespace {
@@ -102,7 +103,9 @@ void add_snapshot_commands(CLI::App& parent) {
       group, "create", "Take a snapshot of a project, or with / of the files outside every project",
       {create_example}, [options](ProjectSession& session) { return run_create_command(session, *options); });
   add_project_path(create, options->path)->required();
-  create.add_option("NAME", options->name, "Letters, digits and ._-+:@")->required();
+  create.add_option("NAME", options->name, "Letters, digits and ._-+:@")
+      ->required()
+      ->check(check_snapshot_name);
 
   CLI::App& list = add_project_action(
       group, "list", "Show the snapshots, the policy and the size of the history of a project",
@@ -117,7 +120,9 @@ void add_snapshot_commands(CLI::App& parent) {
       {"shoal snapshot remove --config admin.toml /genomes before-cleanup"},
       [options](ProjectSession& session) { return run_remove_command(session, *options); });
   add_project_path(remove, options->path)->required();
-  remove.add_option("NAME", options->name, "The name that `shoal snapshot list` shows")->required();
+  remove.add_option("NAME", options->name, "The name that `shoal snapshot list` shows")
+      ->required()
+      ->check(check_snapshot_name);
 }
 
 }  // namespace shoal

@@ -28,17 +28,29 @@ Status refuse_volume_symlinks(const std::filesystem::path& source) {
 
 }  // namespace
 
+std::string check_snapshot_name(const std::string& name) {
+  const Status status = validate_snapshot_name(name);
+  return status ? "" : status.error().to_string();
+}
+
+std::string check_snapshot_time(const std::string& time) {
+  const Result<SnapshotSelector> selector = parse_snapshot_selector(std::nullopt, time);
+  return selector ? "" : selector.error().to_string();
+}
+
 void add_snapshot_options(CLI::App& command, const std::string& operand_name,
                           SnapshotOperandOptions& options) {
   command
       .add_option("--snapshot", options.name, "Read " + operand_name + " from this snapshot of its project")
-      ->type_name("NAME");
+      ->type_name("NAME")
+      ->check(check_snapshot_name);
   command
       .add_option("--at", options.time,
                   "Read " + operand_name +
                       " as it was at this time of its project's undo window: 10:41:30, "
                       "\"2027-01-09 10:41\" or \"15m ago\"")
-      ->type_name("TIME");
+      ->type_name("TIME")
+      ->check(check_snapshot_time);
 }
 
 Task<Result<tree::SnapshotLocation>> resolve_snapshot_operand(TreeCommand& command, std::string text,

@@ -13,6 +13,10 @@ struct SnapshotOperandOptions {
   std::optional<std::string> time;
 };
 
+// For CLI::Option::check, which makes an invalid value a usage error.
+std::string check_snapshot_name(const std::string& name);
+std::string check_snapshot_time(const std::string& time);
+
 // Adds --snapshot and --at, which apply to the argument `operand_name`.
 void add_snapshot_options(CLI::App& command, const std::string& operand_name,
                           SnapshotOperandOptions& options);
