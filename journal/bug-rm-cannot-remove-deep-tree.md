@@ -1,19 +1,19 @@
-# `rm-cannot-remove-deep-tree` (open)
+# `shoal rm` removed nothing from a tree of over 16,384 levels
 
-Found by a model that tested release 0.4.0 independently. `shoal rm -r` removes nothing from a tree that is over 16,384 directories deep. It reports an internal protocol
-limit: "invalid request: participant_count=16401 exceeds the limit of 16384". `rm -r` on a mount removes the tree.
+Found by a model that tested release 0.4.0 independently: `rm-cannot-remove-deep-tree`. It printed `participant_count=16401 exceeds the limit of 16384`. `shoal find --delete` had the same limit.
 
-**Promises:** T6, and docs/tree-commands.md: "Each removal locks its ancestors, so its cost grows with its depth". docs/limits.md has no limit on the depth. A runaway
-recursion creates such a tree in under a minute.
+**Cause.** A removal locks all its ancestors within the tree, so that it cannot follow a directory that was moved out. Each is a participant of the transaction.
 
-**Cause, from reading:** RemovalDirectory::remove_entry (src/tools/tree/removal_directory.cc) makes every ancestor a participant of the transaction, and validate_steps
-(src/server/admission/field_validation.cc) allows kMaxBatchItemCount of them.
+**Fix.** It locks the nearest 64. With more ancestors it first prepares the entry's removal, then reads their parent ids in batches, and then commits.
+A prepared entry is locked, so whoever moves an ancestor after that read cannot find the entry any more: the removal counts as earlier than the move.
+`find --delete` must also notice renames within a directory. It locks the nearest 16,000 names, and looks up the others just before its transaction.
 
-**Proposed fix:** lock only the nearest 4,096 ancestors, and check the others as check_ancestry does. Or document the limit, and report it before the walk.
+**Failed attempt.** The same bound of 16,000 locks for `rm`. It passed this script, which ends at the first removal, but the 2 million locks of 2,000 levels
+took 365 s on a loaded machine, so 16,400 levels would have taken hours. Locking only 4,096, as the finder proposed, would not have changed that.
 
-**Same mistake:** `shoal find --delete`. A `rename` of a directory to that depth gave EINVAL after 18 s (seen once).
+**Cost.** The reads still grow with the square of the depth. They are not one atomic read: two moves within their milliseconds, one of which returns a directory to its former parent,
+could pass them. A snapshot between a move and the commit can still have the entry. A purge can remove one file after the move of an ancestor over 16,000 levels above it.
 
-The script ends the command at its first removal, because the whole tree would take 134 million locks. With --control, the tree is 2,000 deep. Repeated 3 of 3, control 0
-of 2.
+**Not changed.** The `rename` of a directory to a depth over 16,384 fails, since it locks all ancestors to exclude a cycle.
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script, and `rm-unlinks-in-moved-directory.deep`.

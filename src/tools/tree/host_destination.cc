@@ -11,6 +11,7 @@
 #include "tools/tree/file_comparison.h"
 #include "tools/tree/host_endpoints.h"
 #include "tools/tree/host_files.h"
+#include "tools/tree/tree_path.h"
 
 namespace shoal::tree {
 namespace {
@@ -48,7 +49,7 @@ struct HostCopy {
 class HostDestination final : public DestinationDirectory {
  public:
   HostDestination(HostThreads& threads, Progress& progress, HostCopy copy, FileDescriptor directory,
-                  std::string path)
+                  TreePath path)
       : threads_(threads),
         progress_(progress),
         copy_(copy),
@@ -87,7 +88,7 @@ class HostDestination final : public DestinationDirectory {
   }
 
   [[nodiscard]] LinkTarget make_link_target(const std::string& name, InodeId inode_id) const override {
-    return {inode_id, path_ + "/" + name};
+    return {inode_id, path_.join_name(name)};
   }
 
   Task<Result<InodeId>> create_file(const std::string& name, SourceFile& file, RenameMode mode) override {
@@ -167,7 +168,7 @@ class HostDestination final : public DestinationDirectory {
       return Error{ErrorCode::kInvalidArgument,
                    "it is a ShoalFS mount inside the destination; copy it separately"};
     return {std::make_unique<HostDestination>(threads_, progress_, copy_, std::move(directory),
-                                              path_ + "/" + name)};
+                                              TreePath(path_, name))};
   }
 
   Status remove_extra_attributes(const Metadata& source) const {
@@ -250,7 +251,7 @@ class HostDestination final : public DestinationDirectory {
   Progress& progress_;
   HostCopy copy_;
   FileDescriptor directory_;
-  std::string path_;  // From HostCopy::root_parent.
+  TreePath path_;  // From HostCopy::root_parent.
 };
 
 }  // namespace
@@ -261,8 +262,9 @@ Result<CopyDestination> open_host_destination(HostThreads& threads, const HostLo
   std::random_device random_device;
   const HostCopy copy{location.directory, mount_devices,
                       std::uniform_int_distribution<std::uint64_t>()(random_device)};
-  return CopyDestination{std::make_unique<HostDestination>(threads, progress, copy, std::move(parent), ""),
-                         location.name};
+  return CopyDestination{
+      std::make_unique<HostDestination>(threads, progress, copy, std::move(parent), TreePath()),
+      location.name};
 }
 
 Status sync_host_destination(const HostLocation& location) {

@@ -56,7 +56,7 @@ struct DirectoryPair {
 class DiffVisitor final : public DirectoryVisitor {
  public:
   // The parent of the root has an empty `path`, and no directories.
-  DiffVisitor(DiffWalk& walk, std::string path, DirectoryPair directories)
+  DiffVisitor(DiffWalk& walk, TreePath path, DirectoryPair directories)
       : walk_(walk), diff_(walk.diff), path_(std::move(path)), directories_(std::move(directories)) {
     if (directories_.base) base_stream_ = diff_.base.open_directory(*directories_.base);
     if (directories_.target) target_stream_ = diff_.target.open_directory(*directories_.target);
@@ -94,14 +94,14 @@ class DiffVisitor final : public DirectoryVisitor {
 
   Task<Result<std::unique_ptr<DirectoryVisitor>>> enter_directory(const DirectoryEntry& entry) override {
     co_return std::unique_ptr<DirectoryVisitor>(std::make_unique<DiffVisitor>(
-        walk_, get_path(entry.name), std::move(subdirectories_.extract(entry.name).mapped())));
+        walk_, TreePath(path_, entry.name), std::move(subdirectories_.extract(entry.name).mapped())));
   }
 
   Task<Status> leave_directory(bool is_complete) override {
     if (!directories_.target) {
-      if (is_complete) diff_.report_change(DiffAction::kRemove, path_);
+      if (is_complete) diff_.report_change(DiffAction::kRemove, path_.to_string());
     } else if (directories_.needs_copy) {
-      diff_.report_change(DiffAction::kCopy, path_);
+      diff_.report_change(DiffAction::kCopy, path_.to_string());
     }
     co_await diff_.flush_reports();
     co_return {};
@@ -112,10 +112,6 @@ class DiffVisitor final : public DirectoryVisitor {
     InodeId inode_id = 0;
     std::uint32_t file_type = 0;
   };
-
-  [[nodiscard]] std::string get_path(const std::string& name) const {
-    return path_.empty() ? name : join_path(path_, name);
-  }
 
   Task<Status> read_base_entries() {
     while (!walk_.progress.is_stopping) {
@@ -174,7 +170,7 @@ class DiffVisitor final : public DirectoryVisitor {
   void add_target_entry(const DirectoryEntry& entry, const pb::Attributes* base,
                         const pb::Attributes& target) {
     const bool needs_copy = base == nullptr || has_changed(*base, target);
-    if (!S_ISDIR(entry.file_type)) return walk_.record_file(get_path(entry.name), target, needs_copy);
+    if (!S_ISDIR(entry.file_type)) return walk_.record_file(path_.join_name(entry.name), target, needs_copy);
     add_subdirectory(entry, {.base = base != nullptr ? std::optional(to_attributes(*base)) : std::nullopt,
                              .target = to_attributes(target),
                              .needs_copy = needs_copy});
@@ -187,7 +183,7 @@ class DiffVisitor final : public DirectoryVisitor {
       if (S_ISDIR(entry.file_type)) {
         subdirectories.push_back(entry);
       } else {
-        diff_.report_change(DiffAction::kRemove, get_path(entry.name));
+        diff_.report_change(DiffAction::kRemove, path_.join_name(entry.name));
       }
     }
     const pb::InodeFilter filter;
@@ -206,7 +202,7 @@ class DiffVisitor final : public DirectoryVisitor {
 
   DiffWalk& walk_;
   const SnapshotDiff& diff_;
-  std::string path_;
+  TreePath path_;
   DirectoryPair directories_;
   std::unique_ptr<DirectoryStream> base_stream_;  // Each stream is null after its end.
   std::unique_ptr<DirectoryStream> target_stream_;

@@ -36,8 +36,8 @@ class UsageVisitor final : public DirectoryVisitor {
       : measurement_(parent.measurement_),
         parent_(&parent),
         depth_(parent.depth_ + 1),
-        usage_{.path = depth_ == 0 ? parent.usage_.path : join_path(parent.usage_.path, entry.name),
-               .directory_count = 1},
+        path_(parent.path_, depth_ == 0 ? parent.usage_.path : entry.name),
+        usage_{.directory_count = 1},
         stream_(measurement_.root.client.open_directory(entry.inode_id)) {}
 
   [[nodiscard]] const TreeUsage& get_usage() const { return usage_; }
@@ -79,7 +79,8 @@ class UsageVisitor final : public DirectoryVisitor {
     total.apparent_bytes = add_saturating(total.apparent_bytes, usage_.apparent_bytes);
     total.file_count += usage_.file_count;
     total.directory_count += usage_.directory_count;
-    if (depth_ > 0 && depth_ <= measurement_.max_depth) measurement_.usages.push_back(usage_);
+    if (depth_ > 0 && depth_ <= measurement_.max_depth)
+      measurement_.usages.emplace_back(usage_).path = path_.to_string();
     co_return {};
   }
 
@@ -102,6 +103,7 @@ class UsageVisitor final : public DirectoryVisitor {
   Measurement& measurement_;
   UsageVisitor* parent_ = nullptr;
   std::int64_t depth_ = -1;  // 0 for the root.
+  TreePath path_;
   TreeUsage usage_;
   std::unique_ptr<DirectoryStream> stream_;
 };

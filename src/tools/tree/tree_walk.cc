@@ -14,7 +14,7 @@ class TreeWalk {
   // The visits of one directory's entries.
   struct Visits {
     DirectoryVisitor& visitor;
-    std::string path;
+    const TreePath& path;
     Notifier finished;
     bool is_complete = true;
     TaskScope tasks;
@@ -23,7 +23,7 @@ class TreeWalk {
   TreeWalk(EventLoop& loop, Progress& progress) : loop_(loop), progress_(progress) {}
 
   // `permit` is null if the caller's own permit covers the visit.
-  Task<> visit_entry(Visits& parent, DirectoryEntry entry, std::string path, Semaphore::Permit permit) {
+  Task<> visit_entry(Visits& parent, DirectoryEntry entry, TreePath path, Semaphore::Permit permit) {
     Status status;
     if (S_ISDIR(entry.file_type)) {
       status = co_await visit_directory(parent, entry, path, std::move(permit));
@@ -31,14 +31,14 @@ class TreeWalk {
       status = co_await parent.visitor.visit_file(entry);
     }
     if (!status) {
-      progress_.record_error(path, status.error());
+      progress_.record_error(path.to_string(), status.error());
       parent.is_complete = false;
     }
     parent.finished.notify_all();
   }
 
  private:
-  Task<Status> visit_directory(Visits& parent, const DirectoryEntry& entry, const std::string& path,
+  Task<Status> visit_directory(Visits& parent, const DirectoryEntry& entry, const TreePath& path,
                                Semaphore::Permit permit) {
     SHOAL_CO_ASSIGN(const auto visitor, co_await parent.visitor.enter_directory(entry));
     if (!visitor) co_return {};
@@ -74,7 +74,7 @@ class TreeWalk {
       permit = co_await file_permits_.acquire_permit();
     }
     const bool is_concurrent = permit != nullptr;
-    std::string path = join_path(visits.path, entry.name);
+    TreePath path(visits.path, entry.name);
     Task<> visit = visit_entry(visits, std::move(entry), std::move(path), std::move(permit));
     if (is_concurrent) {
       visits.tasks.spawn(std::move(visit));
@@ -94,17 +94,9 @@ class TreeWalk {
 Task<> walk_tree(EventLoop& loop, DirectoryVisitor& parent, DirectoryEntry root, std::string root_path,
                  Progress& progress) {
   TreeWalk walk(loop, progress);
-  TreeWalk::Visits visits{.visitor = parent, .finished = Notifier(loop)};
-  co_await walk.visit_entry(visits, std::move(root), std::move(root_path), {});
-}
-
-std::string join_path(std::string_view directory_path, std::string_view name) {
-  std::string path;
-  path.reserve(directory_path.size() + 1 + name.size());
-  path += directory_path;
-  if (!path.ends_with('/')) path += '/';
-  path += name;
-  return path;
+  const TreePath parent_path;
+  TreeWalk::Visits visits{.visitor = parent, .path = parent_path, .finished = Notifier(loop)};
+  co_await walk.visit_entry(visits, std::move(root), TreePath(parent_path, std::move(root_path)), {});
 }
 
 }  // namespace shoal::tree

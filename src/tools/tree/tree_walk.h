@@ -9,6 +9,7 @@
 #include "base/runtime/task.h"
 #include "client/types.h"
 #include "tools/tree/progress.h"
+#include "tools/tree/tree_path.h"
 
 namespace shoal::tree {
 
@@ -32,7 +33,5 @@ class DirectoryVisitor {
 // start with `root_path`. The task must not be cancelled; set Progress::is_stopping instead.
 Task<> walk_tree(EventLoop& loop, DirectoryVisitor& parent, DirectoryEntry root, std::string root_path,
                  Progress& progress);
-
-std::string join_path(std::string_view directory_path, std::string_view name);
 
 }  // namespace shoal::tree
