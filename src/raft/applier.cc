@@ -10,6 +10,7 @@ constexpr int kMaxBatchEntryCount = 1024;
 constexpr std::uint64_t kReadBytes = 256 * kKiB;
 // Well below the election timeout, since heartbeats wait meanwhile.
 constexpr Duration kMaxBatchDuration = 50ms;
+constexpr Duration kBacklogPollInterval = 1ms;
 
 }  // namespace
 
@@ -53,7 +54,8 @@ void Applier::apply_entries() {
   if (!continuation_.empty()) return;
   for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
     const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
-    if (!entry || entry_count == kMaxBatchEntryCount || should_replicate_first()) {
+    if (!entry || entry_count == kMaxBatchEntryCount || should_replicate_first() ||
+        node_.engine.has_write_backlog()) {
       continuation_.spawn(continue_later());
       return;
     }
@@ -66,6 +68,11 @@ void Applier::apply_entries() {
 Task<> Applier::continue_later() {
   MonotonicTime deadline;
   while (has_applicable_entry()) {
+    // A small command can rewrite a large record, so the bound on the log's bytes does not bound these.
+    if (node_.engine.has_write_backlog()) {
+      co_await sleep_for(node_.loop, kBacklogPollInterval);
+      continue;
+    }
     if (const MonotonicTime yield_time = node_.loop.now(); yield_time >= deadline) {
       co_await sleep_for(node_.loop, Duration::zero());
       deadline = node_.loop.now() + std::min<Duration>(node_.loop.now() - yield_time, kMaxBatchDuration);
@@ -77,7 +84,8 @@ Task<> Applier::continue_later() {
       continue;
     }
     for (const LogEntryPointer& entry : *entries) {
-      if (has_applicable_entry()) apply_entry(*entry);
+      if (!has_applicable_entry() || node_.engine.has_write_backlog()) break;
+      apply_entry(*entry);
     }
   }
 }

@@ -187,6 +187,7 @@ class Engine final : public StorageEngine {
   [[nodiscard]] const AppliedPosition& get_applied_position() const override {
     return get_state().get_position();
   }
+  [[nodiscard]] bool has_write_backlog() const override { return get_state().get_index().is_backlogged(); }
   [[nodiscard]] bool can_apply_before_sync() const override {
     return get_generation().can_apply_before_sync();
   }

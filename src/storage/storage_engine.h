@@ -197,6 +197,8 @@ class StorageEngine : public Store {
 
   // Applying. After a restart the position may be older than before; the log holds the entries after it.
   [[nodiscard]] virtual const AppliedPosition& get_applied_position() const = 0;
+  // True while applied writes that the index has not taken exceed their share of memory. It ends by itself.
+  [[nodiscard]] virtual bool has_write_backlog() const = 0;
   // True if entry applied_index + 1, which must be appended and not durable, may be applied already. Its
   // payloads then stay in memory, so the result is false for a bulk payload and beyond a few MiB.
   [[nodiscard]] virtual bool can_apply_before_sync() const = 0;
