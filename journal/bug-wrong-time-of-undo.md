@@ -20,4 +20,13 @@ Abseil's time zones were no option: they do not read a POSIX rule from `TZ`. `Ti
 - Refusing every time between two marks. The home's downtime leaves the same gap, and there the old mapping is right, since the other sets' clocks went on.
 - Counting back from the latest clock by uptime. After a clock that was behind, that shifts every earlier time, which is right today.
 
-**Not fixed.** After clocks that were behind, a time reads a state that is later by up to their error. Their correction looks like downtime, and their error like the correction of an earlier jump.
+## `time-of-slow-clock-reads-later-state`
+
+**Cause.** Clocks that were an hour behind for a minute skip that hour when they are corrected. Its times mapped to the skipped epochs, so every time of the last hour read the state at the correction.
+
+**Fix.** If a jump ahead returns the clock to within 15 s of where it would be without an earlier setback, the skipped times are mapped by the mark before that setback.
+Timestamps continue through a setback, so that gives the true time. A downtime of just the setback's length is taken for such a jump too; a time then selects its occurrence before the setback.
+
+**Not fixed** (the variant `initial`). If the clocks were already behind when the window began, the marks are the same as after a downtime, or after right clocks that have just jumped ahead.
+The time then reads a later state, as does one that the slow clocks have shown, which selects its last occurrence. A mark that tells a jump under one leader from a downtime would
+allow a refusal, but that would also refuse the whole window after every forward step of a right clock. It was not built.

@@ -8,6 +8,9 @@
 namespace shoal {
 namespace {
 
+// Of two values of get_skipped_time for one clock. A failover loses a few seconds of uptime.
+constexpr Duration kSkippedTimeTolerance = 15s;
+
 // Returns the timestamp of the change.
 Task<Result<Timestamp>> send_change(Router& router, InodeId project_id, pb::ChangeSnapshots change) {
   pb::SetRequest request;
@@ -46,14 +49,30 @@ Duration get_skipped_time(const pb::ClockMark& mark) {
   return Duration(mark.timestamp() - mark.clock_offset() - mark.uptime());
 }
 
-// Between two marks, the home was down or its clock jumped ahead. The epochs in between are those of the
-// skipped times only if it was down, and then no later mark takes the skipped time back.
-bool is_in_clock_jump(const pb::SnapshotCatalog& catalog, int mark_index, Timestamp timestamp) {
+// True if `timestamp` is after the uptime that the mark covers, and before the next mark.
+bool is_skipped(const pb::SnapshotCatalog& catalog, int mark_index, Timestamp timestamp) {
   if (mark_index + 1 == catalog.marks_size()) return false;
   const pb::ClockMark& mark = catalog.marks(mark_index);
+  return timestamp > mark.timestamp() + (catalog.marks(mark_index + 1).uptime() - mark.uptime());
+}
+
+// True if the clock was set back before the mark, and has returned to its former time at the next one.
+bool is_corrected_setback(const pb::SnapshotCatalog& catalog, int mark_index) {
+  const Duration corrected_time = get_skipped_time(catalog.marks(mark_index + 1));
+  return get_skipped_time(catalog.marks(mark_index)) < corrected_time - 2 * kSkippedTimeTolerance &&
+         std::any_of(
+             catalog.marks().begin(), catalog.marks().begin() + mark_index,
+             [&](const pb::ClockMark& earlier_mark) {
+               return std::chrono::abs(get_skipped_time(earlier_mark) - corrected_time) <=
+                      kSkippedTimeTolerance;
+             });
+}
+
+// Between two marks, the home was down or its clock jumped ahead. The epochs in between are those of the
+// skipped times only if it was down, and then no later mark takes the skipped time back.
+bool is_corrected_jump(const pb::SnapshotCatalog& catalog, int mark_index) {
   const pb::ClockMark& next_mark = catalog.marks(mark_index + 1);
-  return timestamp > mark.timestamp() + (next_mark.uptime() - mark.uptime()) &&
-         std::any_of(catalog.marks().begin() + mark_index + 2, catalog.marks().end(),
+  return std::any_of(catalog.marks().begin() + mark_index + 2, catalog.marks().end(),
                      [&](const pb::ClockMark& later_mark) {
                        return later_mark.clock_offset() != next_mark.clock_offset() &&
                               get_skipped_time(later_mark) < get_skipped_time(next_mark);
@@ -72,7 +91,12 @@ Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int
     const pb::ClockMark& mark = catalog.marks(index);
     const Timestamp timestamp = time + mark.clock_offset();
     if (timestamp < mark.timestamp() || timestamp < get_epoch_end(catalog.horizon())) continue;
-    if (!is_in_clock_jump(catalog, index, timestamp)) return get_snapshot_epoch(timestamp) - 1;
+    if (!is_skipped(catalog, index, timestamp)) return get_snapshot_epoch(timestamp) - 1;
+    if (!is_corrected_jump(catalog, index)) {
+      // The timestamps have continued through the setback, so the mark before it maps the time.
+      if (is_corrected_setback(catalog, index)) continue;
+      return get_snapshot_epoch(timestamp) - 1;
+    }
     const pb::ClockMark& next_mark = catalog.marks(index + 1);
     return make_error(
         ErrorCode::kOutOfRange,

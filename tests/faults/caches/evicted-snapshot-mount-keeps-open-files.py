@@ -9,7 +9,7 @@ import os
 import signal
 import time
 
-from harness import Cluster, get_call_result, read_file, require, run_test, wait_until, write_file
+from harness import Cluster, get_call_result, read_file, run_test, wait_until, write_file
 
 
 def load_in_child(mapping):
@@ -26,6 +26,8 @@ def check_promise():
     mount_point = cluster.mount_volume(options="snapshot=first")
     descriptor = os.open(path := mount_point + "/file", os.O_RDONLY)
     mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    clients = json.loads(cluster.run_checked("clients", "--json").stdout)["clients"]
+    client_id = next(client["id"] for client in clients if client["mount_point"] == mount_point)
     if mapping[0] != 1:
         return "the mapping has wrong content"
 
@@ -37,13 +39,7 @@ def check_promise():
     for name in servers:
         cluster[name].start()
 
-    def find_client_id():
-        read_file(path)
-        clients = json.loads(cluster.run_admin("clients", "--json").stdout)["clients"]
-        return next((client["id"] for client in clients if client["mount_point"] == mount_point), None)
-
-    require(wait_until(find_client_id, 60), "the mount is not listed")
-    cluster.run_checked("clients", "evict", find_client_id())
+    cluster.run_checked("clients", "evict", client_id)
     results = {
         "fstat": get_call_result(os.fstat, descriptor),
         "pread": get_call_result(os.pread, descriptor, 1, 0),

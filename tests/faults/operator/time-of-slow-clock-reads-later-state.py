@@ -1,0 +1,52 @@
+"""`shoal cp --at` reads the state of the selected time, although the home's clocks have been an hour behind.
+
+Two members' clocks are set back, and later corrected. One time is from before that fault, and one from within it.
+With --initial, the clocks are behind from the start. With --control, they are always right.
+"""
+# Properties: seconds=90 variant=initial
+import os
+import sys
+import time
+
+from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, run_shoal, run_test, write_file
+from harness.processes import make_faketime_prefix
+
+OFFSET_PATH = TEST_DIRECTORY + "/offset"
+CLOCK_ERROR = 0 if IS_CONTROL else -3600
+
+
+def set_clock_offset(seconds):
+    write_file(OFFSET_PATH + ".new", f"{seconds:+d}\n".encode())
+    os.rename(OFFSET_PATH + ".new", OFFSET_PATH)
+
+
+def get_prefix(node):
+    prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
+    return [] if node.name == "s3" else prefix
+
+
+def check_promise():
+    set_clock_offset(CLOCK_ERROR if "--initial" in sys.argv else 0)
+    cluster = Cluster()
+    cluster.create_volume(3, get_prefix=get_prefix)
+    cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")
+    path = cluster.mount_volume() + "/genomes/samples"
+    selected_times = {}
+    for content, next_offset in (b"before the fault", CLOCK_ERROR), (b"during the fault", 0):
+        write_file(path, content)
+        time.sleep(18)
+        selected_times[content] = int(time.time())
+        time.sleep(6)
+        write_file(path, b"later")
+        time.sleep(6)
+        set_clock_offset(next_offset)
+        time.sleep(12)
+    problems = []
+    for content, selected_time in selected_times.items():
+        run_shoal("cp", "--at", f"@{selected_time}", path, copy_path := f"{TEST_DIRECTORY}/copy-{selected_time}")
+        if (restored := read_file(copy_path)) != content:
+            problems.append(f"--at a time with the content {content} restored {restored}")
+    return problems
+
+
+run_test(check_promise)
