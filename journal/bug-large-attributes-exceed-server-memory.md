@@ -10,3 +10,8 @@ The entries that were already committed, here those of 1,024 concurrent removals
 **Rejected.** Separate records for large attributes would change the disk format, and bound only this one kind of write.
 
 **Cost.** During a backlog, the replies to committed entries wait for the index, as those to new ones did already.
+
+The peaks after the removal are now 78 to 81 MiB on the followers, and 116 to 128 MiB on the leader.
+
+**Open** (the variant `copy`). `shoal cp` of the same files still raises the servers from 67 to between 142 and 223 MiB; it was 215 to 270. From reading: attribute values travel inside requests and replies,
+and admission counts only payloads, so those of 1,024 concurrent files are all in memory. Sending them as payloads would end that, and was not built. A bound in `shoal cp` would not cover many clients.
