@@ -40,7 +40,14 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
 }
 
 Status apply_request(const pb::SetRequest& request, const ApplyContext& context) {
-  return set_attributes(context.state, request.set_attributes(), context.outcome);
+  const pb::SetAttributes& changes = request.set_attributes();
+  if (!changes.accepts_content() || context.state.command_version < 4)
+    return set_attributes(context.state, changes, context.outcome);
+  // The mark of an earlier release has not recorded that any block may lack its data.
+  SHOAL_ASSIGN(const pb::Inode inode, get_inode(context.state, changes.inode_id()));
+  pb::SetAttributes acceptance = changes;
+  if (inode.attributes().is_suspect()) acceptance.mutable_mark_suspect();
+  return set_attributes(context.state, acceptance, context.outcome);
 }
 
 void classify_space(const pb::SetRequest& request, const SpaceContext& context, SpaceCost& cost) {

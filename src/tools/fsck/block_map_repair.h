@@ -5,7 +5,10 @@
 
 namespace shoal::fsck {
 
-// Adds every extent of each suspect file to its block map. Scans all chunks of the fenced volume.
-Task<Status> repair_block_maps(Session& session, std::uint32_t page_size);
+// Adds every extent of one file to its block map, with one request for each slot that may have a chunk.
+Task<Status> repair_block_map(Session& session, const pb::Attributes& attributes);
+
+// Does that for each suspect file, or for all files. Scans all chunks of the fenced volume.
+Task<Status> repair_block_maps(Session& session, std::uint32_t page_size, bool repairs_all_files);
 
 }  // namespace shoal::fsck

@@ -9,6 +9,7 @@
 #include "client/names/lookup.h"
 #include "client/session.h"
 #include "tools/admin/file_locator.h"
+#include "tools/fsck/block_map_repair.h"
 #include "tools/fsck/volume_reader.h"
 
 namespace shoal::fsck {
@@ -107,6 +108,8 @@ class LossAcceptor {
     if (S_ISDIR(entry.file_type))
       pending_directories_.push_back({entry.inode_id, directory.path / entry.name});
     if (!reply.response.inode().attributes().is_suspect()) co_return {};
+    // The recovery that set the mark has done this, unless it was one of a release up to 0.4.0.
+    SHOAL_CO_TRY(co_await repair_block_map(session_, reply.response.inode().attributes()));
     request.mutable_set_attributes()->set_inode_id(entry.inode_id);
     request.mutable_set_attributes()->set_accepts_content(true);
     reply = co_await session_.call_mutation(get_slot(entry.inode_id), std::move(request));

@@ -132,11 +132,12 @@ Task<Result<std::map<InodeId, pb::Attributes>>> fetch_attributes(Router& router,
   co_return attributes_by_id;
 }
 
-Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end) {
+Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end,
+                                        std::uint32_t page_size) {
   pb::SetRequest request;
   request.mutable_scan_records()->set_begin(std::move(begin));
   request.mutable_scan_records()->set_end(std::move(end));
-  request.mutable_scan_records()->set_limit(kMaxListingPageSize);
+  request.mutable_scan_records()->set_limit(page_size);
   const SlotSet slots(Interval{slot, slot + 1});
   SHOAL_CO_ASSIGN(std::vector<SetReply> replies, co_await router.call_owners(slots, std::move(request)));
   co_return std::move(replies.front().response);

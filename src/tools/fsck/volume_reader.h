@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "protocol/protocol_limits.h"
 #include "routing/router.h"
 #include "state/namespace/keys.h"
 
@@ -39,7 +40,8 @@ Task<Result<bool>> continue_scan(Router& router, std::uint32_t page_size, PageHa
                                  MonotonicTime deadline);
 
 // Returns the first page of the keys in [begin, end) that the owner of `slot` has.
-Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end);
+Task<Result<pb::SetResponse>> scan_slot(Router& router, Slot slot, std::string begin, std::string end,
+                                        std::uint32_t page_size = kMaxListingPageSize);
 
 // Absent only if the inode is missing or malformed.
 Task<Result<std::optional<pb::Attributes>>> fetch_stored_attributes(Router& router, InodeId inode_id);
