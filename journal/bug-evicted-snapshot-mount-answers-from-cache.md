@@ -14,6 +14,6 @@ While files are open, the mount keeps renewing, and it removes their pages once 
 - Renewing at the project's home. Its outage would block every cached read.
 
 **Cost.** A mount in use sends one small request a second, and the kernel asks it for an inode's attributes every 1 to 2 s. If no set answers, cached calls wait.
-A mapping stays readable until its mount hears of the eviction: no watchdog removes its pages.
+A mapping stays readable until its mount hears of the eviction: no watchdog removes its pages. That stays open (`paused-snapshot-mount-keeps-mapping`).
 
 **Tests.** The script, and `evicted-snapshot-mount-keeps-open-files` for descriptors, mappings and an outage of the root's set.

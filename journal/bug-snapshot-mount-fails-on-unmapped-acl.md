@@ -13,3 +13,6 @@ under root squash, and for an unmapped group if the inode has an ACL or gives ot
 
 **Cost.** Under root squash, each permission check takes a request to the mount process. Lookups there were uncached already.
 A caller that the mount may not trace has the same gaps as on a live mount.
+
+**A mistake of the first fix.** The threads that resolve a caller's path kept a clone of the FUSE device, as on a live mount, where the watchdog answers them at the end.
+A snapshot's mount has no watchdog, so it could hang at its exit. Its threads now keep no device, and the end of the session releases them (`busy-snapshot-mount-exits`).

@@ -146,9 +146,24 @@ Task<> SnapshotFileSystem::watch_open_files() {
     co_await sleep_for(loop, kOpenFilePollPeriod);
     if (!open_file_counts_.empty()) status = co_await lease_.wait_until_valid();
   }
-  const std::vector<KernelCaller::ByteRange> whole_file(1);
-  for (const auto open_file_counts = open_file_counts_; const auto& [node_id, count] : open_file_counts)
-    co_await kernel_.invalidate_pages(node_id, whole_file);
+  is_invalidating_ = true;
+  for (const auto open_file_counts = open_file_counts_; const auto& [node_id, count] : open_file_counts) {
+    if (!is_stopping_) co_await invalidate_pages(node_id);
+  }
+  is_invalidating_ = false;
+}
+
+Task<> SnapshotFileSystem::invalidate_pages(NodeId node_id) {
+  const Promise<bool> finished(reader_.get_router().get_loop());
+  kernel_.get_thread_pool().submit(
+      [session = session_, node_id] { fuse_lowlevel_notify_inval_inode(session, node_id, 0, 0); },
+      [finished] { finished.set_value(true); });
+  co_await finished.get_future();
+}
+
+Task<> SnapshotFileSystem::stop_invalidations() {
+  is_stopping_ = true;
+  while (is_invalidating_) co_await sleep_for(reader_.get_router().get_loop(), 1ms);
 }
 
 void SnapshotFileSystem::release_file(NodeId node_id) {
@@ -220,8 +235,9 @@ Task<Status> SnapshotFileSystem::read_extended_attribute(Request& request, const
   if (name == XATTR_NAME_POSIX_ACL_ACCESS) {
     const std::size_t stored_size = value.size();
     value = co_await remove_unmapped_entries(reader_.get_router().get_loop(), request, inode.gid, value);
-    if (value.size() != stored_size)
-      kernel_.prevent_reply_caching(inode.inode_id == reader_.get_root_id() ? FUSE_ROOT_ID : inode.inode_id);
+    // The kernel caches no reply that an invalidation has overtaken.
+    const NodeId node_id = inode.inode_id == reader_.get_root_id() ? FUSE_ROOT_ID : inode.inode_id;
+    if (value.size() != stored_size) fuse_lowlevel_notify_inval_inode(session_, node_id, -1, 0);
   }
   reply_value(request, value, buffer_size);
   co_return {};

@@ -25,6 +25,10 @@ class SnapshotFileSystem {
 
   // The session's user data must be this object.
   static fuse_lowlevel_ops make_operation_table();
+  // Call it before the first request.
+  void set_session(fuse_session* session) { session_ = session; }
+  // Call it before the last request: an invalidation can wait for a read, and uses the session.
+  Task<> stop_invalidations();
 
  private:
   using NodeId = fuse_ino_t;
@@ -60,6 +64,7 @@ class SnapshotFileSystem {
   // A mapping causes no request, so this keeps the lease while files are open, and removes their pages after
   // an eviction.
   Task<> watch_open_files();
+  Task<> invalidate_pages(NodeId node_id);
   void release_file(NodeId node_id);
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
   Task<Status> look_up_name(Request& request, const Node& parent, std::string name);
@@ -84,6 +89,9 @@ class SnapshotFileSystem {
   SnapshotReader reader_;
   SnapshotLease lease_{reader_};
   bool squashes_root_;
+  fuse_session* session_ = nullptr;
+  bool is_invalidating_ = false;
+  bool is_stopping_ = false;
   GenerationCache<InodeId, posix::AttributeList> recent_extended_attributes_{64};
   GenerationCache<InodeId, std::shared_ptr<const IntervalSet>> recent_data_chunks_{64};
   absl::flat_hash_map<NodeId, std::uint64_t> open_file_counts_;

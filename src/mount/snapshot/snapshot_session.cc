@@ -40,7 +40,8 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   SHOAL_CO_TRY(mount_fuse_session(options.mount_point, make_fuse_options(options),
                                   SnapshotFileSystem::make_operation_table(), &file_system, session));
   mount_point.device = get_file_id(AT_FDCWD, options.mount_point).first;
-  SHOAL_CO_TRY(kernel.attach_device(fuse_session_fd(session), options.mount_point));
+  SHOAL_CO_TRY(kernel.attach_mount_point(mount_point));
+  file_system.set_session(session);
   const Promise<bool> ended(loop);
   const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(fuse_session_fd(session), [&] {
     const int size = fuse_session_receive_buf(session, &buffer);
@@ -51,6 +52,7 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   loop.get_logger().info("process {} serves a snapshot at {}", ::getpid(), options.mount_point.string());
   report_ready();
   co_await ended.get_future();
+  co_await file_system.stop_invalidations();
   loop.set_termination_handler([] {});
   loop.get_logger().info("unmounted {}", options.mount_point.string());
   co_return {};
