@@ -1,21 +1,19 @@
-# `snapshot-holds-unlinked-open-file` (open)
+# A snapshot held the content of an unlinked file
 
-Found by a model that tested release 0.4.0 independently. A job unlinks its scratch file and keeps it open. A later snapshot has no name for it. The job then overwrites
-the file and closes it. The snapshot holds all of the file's earlier content until it is removed. With --control, the job closes the file without the overwrite.
+Found by a model that tested release 0.4.0 independently: `snapshot-holds-unlinked-open-file`. A job overwrote a scratch file that it had unlinked before a snapshot.
+The snapshot had no name for the file, but kept all of its earlier content.
 
-**Promise:** docs/snapshots.md, "What a snapshot holds": for "An unlinked file that was still open", "Nothing, and it holds no space".
+**Cause.** Only the removal of such a file was backdated to its unlink. Every other change kept versions and blobs for the later snapshots.
 
-**Trigger:** an overwrite, hole or truncation of an unlinked file after a snapshot. History counts towards no quota and is never dropped, so scratch files can fill the
-volume, once for each scheduled snapshot.
+**Fix.** Since command version 4, the inode stores `unlinked_at`, and each write of the inode is backdated to it. `StripeState` carries it to the writes and trims of later chunks,
+and a chunk stores it for its rewrites.
 
-**Cause, from reading:** only collect_orphan (src/state/namespace/garbage.cc) and the trim of a removed file backdate their changes to the unlink.
-VersioningStore::preserve_record keeps versions and blobs for every other change of such a file.
+The first attempt still held 31 of 32 MiB, because a write sends only selected fields of `StripeState`.
 
-**Proposed fix:** store unlinked_at in the inode when its link count reaches 0, send it with WriteChunk and TrimChunks, and apply those and the inode's own changes under
-RetentionTable::Backdating.
+**Rejected.** Backdating every change of a chunk to the time that the chunk stores. A recovery can give the file a link again without visiting its chunks, and a later snapshot would then show later writes.
+A rewrite keeps the content, so a stale time is harmless there.
 
-**Same mistake:** truncation, hole punching and defragmentation of such a file, and every epoch of an undo window.
+**What remains.** A write whose reservation preceded the unlink, a rewrite of a chunk that has not been written since, and the files that an earlier release has unlinked still make history.
+If a recovery finds a name for such a file, the snapshots since the lost unlink may lack its earlier content.
 
-**Repeated:** 3 of 3, control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Test.** The script.

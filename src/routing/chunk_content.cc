@@ -39,6 +39,7 @@ pb::SetRequest make_chunk_write(InodeId inode_id, const ChunkRange& range, const
   write.set_offset(range.bytes.begin);
   write.mutable_stripes()->set_data_epoch(stripes.data_epoch());
   write.mutable_stripes()->set_project_id(stripes.project_id());
+  write.mutable_stripes()->set_unlinked_at(stripes.unlinked_at());
   *write.mutable_stripes()->mutable_truncations() = stripes.truncations();
   return request;
 }

@@ -134,6 +134,7 @@ Task<Status> ChunkCollector::process_file(InodeId inode_id, std::string record) 
   if (stripes.append_pending()) SHOAL_CO_TRY(co_await expire_append(inode_id, stripes.data_epoch()));
   if (stripes.truncations().empty()) co_return {};
   trim.mutable_stripes()->set_data_epoch(stripes.data_epoch());
+  trim.mutable_stripes()->set_unlinked_at(stripes.unlinked_at());
   *trim.mutable_stripes()->mutable_truncations() = stripes.truncations();
   SHOAL_CO_TRY(co_await trim_chunks(trim, get_outdated_chunks(stripes), clocks));
   *command.mutable_finish_truncation()->mutable_chunk_clocks() = std::move(clocks);

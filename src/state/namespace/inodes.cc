@@ -100,6 +100,7 @@ void remove_inode(SetState& state, const pb::Attributes& attributes) {
 }
 
 void put_inode(SetState& state, const pb::Inode& inode) {
+  const RetentionTable::Backdating backdating(state.retentions, inode.unlinked_at());
   state.project_usage.record_inode_write(inode.attributes(), /*is_removal=*/false);
   put_record(state.store, make_inode_key(inode.attributes().inode_id()), inode);
   state.lease_records.record_inode_change(inode.attributes().inode_id());
@@ -172,6 +173,8 @@ Status change_link_count(SetState& state, InodeId inode_id, int difference, Time
     if (is_directory(inode) || attributes.link_count() == 0) return;
     set_link_count(state, attributes, attributes.link_count() + difference, timestamp);
     if (attributes.link_count() != 0) return;
+    if (state.command_version >= 4) inode.set_unlinked_at(state.get_clock());
+    copy_unlink_time(inode);
     state.store.put(make_key(Table::kOrphan, state.get_clock(), inode_id), {});
     record_inode_count_change(state, inode_id, false, -1);
   });
@@ -182,6 +185,8 @@ Status restore_link(SetState& state, InodeId inode_id, Timestamp unlinked_at, Ti
     pb::Attributes& attributes = *inode.mutable_attributes();
     set_link_count(state, attributes, attributes.link_count() + 1, timestamp);
     if (attributes.link_count() != 1) return;
+    inode.clear_unlinked_at();
+    copy_unlink_time(inode);
     state.store.remove(make_key(Table::kOrphan, unlinked_at, inode_id));
     record_inode_count_change(state, inode_id, false, 1);
   });

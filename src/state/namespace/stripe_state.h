@@ -12,7 +12,9 @@
 namespace shoal {
 
 // These change `attributes`, which the caller saves.
-void add_reservation(pb::Attributes& attributes, Interval chunk_indexes);
+void add_reservation(pb::Inode& inode, Interval chunk_indexes);
+// Copies Inode.unlinked_at to the inode's StripeState, if it has one.
+void copy_unlink_time(pb::Inode& inode);
 // Hides the bytes from `size` on in every later chunk, and fences the open writes.
 Status truncate_stripes(SetState& state, pb::Attributes& attributes, std::uint64_t size);
 // Ends one open write of the current epoch, whose size has been published.
