@@ -1,23 +1,20 @@
-# `limited-move-never-finishes` (open)
+# A move under a rate limit never ended
 
-Found by a model that tested release 0.4.0 independently. A volume with 8 MiB of files grows by one set, under `shoal rebalance limit 1MiB`. One small file in each
-directory is rewritten ten times a second, as a status file or a checkpoint is. The rebalance, which has 4 MiB to move, must finish. With --control, the files are
-rewritten only once every 5 s, which is below the limit.
+Found by a model that tested release 0.4.0 independently: `limited-move-never-finishes`. Under `shoal rebalance limit 1MiB`, small files were rewritten ten times a second.
+The rebalance of 4 MiB never ended, and its destination filled with versions that no file had.
 
-**Promise:** journal/specifications/configuration-store.md: the rate limit "does not apply to the changes made during a copy, so a move finishes at any write rate".
+**Cause.** A blob's key is its slot and a rising id, so each new blob was ahead of the scan's cursor, and the limited scan never left that slot. New inodes and entries could hold it likewise.
 
-**Trigger:** a rate limit, and one moving slot whose new content arrives faster than that move's share of the limit. The limit is divided among all moves, so 500 MiB/s
-leaves each of 300 moves 1.7 MiB/s. The move then never ends, with no warning. Its destination keeps every copied version, so it fills with content that no file has. The
-source's change log grows too.
+**Fix.** The limit applies to only as much data as the slots had when it began. `ScanBudget` measures their blobs ahead of the scan.
+Once that many bytes have been sent, the scan skips the blobs with later ids. The change log has them all, and sends only those that still exist.
+Each logged change also exempts one other scanned record from the limit, so that only as many records are limited as existed at the start.
 
-**Cause, from reading:** a blob's key is its slot and a rising id, so each new blob lies ahead of the scan's cursor, and add_scanned_records
-(src/state/migration/export_batch.cc) never leaves that slot. Removals are sent only after the scan. MovePacer::finish_batch (src/server/migration/move_pacer.cc) limits
-no write during a rate-limited scan, and get_batch_bytes does not enlarge its batches.
+**Failed.** Skipping every new blob from the start. Once clients had overwritten the files, the whole move ran at full speed, and `operator/revival-during-move` could not catch it.
 
-**Proposed fix:** let the scan skip the blobs whose ids exceed the set's last_id at the start of the move. The change log has them, so ScanHistory::has_sent must then be
-false for such keys. The same mistake, by reading: with writes spread over all slots, the scan's time grows exponentially with their rate over the limit. Other tables
-whose new keys ascend, such as the inodes of one slot, can hold the cursor too.
+**Rejected.** The set's used space as the budget includes other programs' files on a shared disk.
+Exempting as many bytes as clients write is simpler, but overwrites of one file would then raise the rate of the whole copy when the set is busiest.
+The scrub's rule, to stop at a slot's last key, would need a list of the skipped ranges, and does not bound a directory whose names are hashed.
 
-**Repeated:** 3 of 3, control 0 of 2.
+**Cost.** Content beyond the budget is sent after the scan, at full speed. A limited move reads the keys of its blobs once more.
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script, and `Move.LimitedScanEndsAlthoughEachBatchIsFollowedByNewBlobsAndInodes`.

@@ -1,22 +1,18 @@
-# `paused-move-fills-source` (open)
+# A paused move filled its source
 
-Found by a model that tested release 0.4.0 independently. The rebalance is paused during a move. Clients then only rename a few empty files, which stores no data. The
-source must keep accepting writes. With --control, the rebalance is paused before the move starts.
+Found by a model that tested release 0.4.0 independently: `paused-move-fills-source`. During a paused move, renames of empty files filled disks of 48 MiB that held 4 MiB, and no removal freed that space.
+A low rate limit, an outage of the store or a rebuild could do the same.
 
-**Promise:** docs/space.md: the used space is "Live data. On a real disk also twice the index", and garbage counts as available. The brief's "Rebalance may lag behind"
-allows a paused move, and no page gives it a cost.
+**Cause.** The change log gets a record for every write to the moving slots, and only the end of the move removes it.
 
-**Trigger:** a move stays in its copying phase: after `shoal rebalance pause`, and by reading also under a low rate limit, while the store is down, or while one of its
-sets rebuilds a member. Every change of the moving slots then takes space on the source, about 500 bytes for each rename here. No removal frees that space. The source
-finally gives ENOSPC, with 4 MiB of files on disks of 48 MiB.
+**Fix.** The log may have one change for each 8 KiB of the capacity. That is about 1/32 of it with the longest keys, and typically 1/250.
+Beyond that, the source ignores the rate limit, and cancels the move if it is paused. It needs no order for that, so it also does so while the store is down.
 
-**Cause, from reading:** ChangeLoggingStore::append_key (src/state/migration/change_log.cc) adds a record for every write, also of the same key. Only
-MoveState::purge_batch (src/state/migration/move_state.cc) removes records, after the move's end. Nothing cancels a move whose change log is large.
+A new leader waits 6 s for its first order. At first it also did after a paused one, which left 11 MiB free in the script instead of about 28.
 
-**Proposed fix:** cancel a copying move once its change log exceeds the moving data or a part of the reserve. Also remove the records that the destination has
-acknowledged, and log no key that the scan has yet to reach. The same mistake, by reading: the admission of space (src/server/admission) charges no request for these
-records.
+**Rejected.** Logging each key once does not bound the creation and removal of new names. Removing acknowledged records does nothing during a pause.
+Cancelling a limited move would repeat it for ever.
 
-**Repeated:** 3 of 3, control 0 of 2.
+**Cost.** A long pause under load loses the progress of the moves, and a rate limit can be exceeded.
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Test.** The script.

@@ -18,6 +18,7 @@ class MovePacer {
 
   // 0 is unlimited.
   void set_rate_limit(std::uint64_t max_bytes_per_second);
+  [[nodiscard]] bool has_rate_limit() const { return max_bytes_per_second_ != 0; }
   void count_request() { ++request_count_; }
 
   // For a write to the moving slots. If it returns false, await wait_for_period and repeat.

@@ -18,6 +18,8 @@ constexpr int kMaxHalvingCount = 6;
 constexpr std::uint64_t kMaxMutationCountPerBatch = std::uint64_t{1} << kMaxHalvingCount;
 // Handles cannot be renewed here after the handoff, so the recorded uses of files soon become incomplete.
 constexpr Duration kMaxFileUseDelay = 2s;
+// A change takes up to about 256 bytes, and typically 30.
+constexpr std::uint64_t kCapacityBytesPerChange = std::uint64_t{32} * 256;
 
 }  // namespace
 
@@ -31,7 +33,8 @@ MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, WatchTable&
       file_uses_(file_uses),
       directory_times_(directory_times),
       phase_changed_(context.loop),
-      pacer_(context.loop) {
+      pacer_(context.loop),
+      pause_time_(context.loop.now() + 2 * kOrderLifetime) {
   tasks_.spawn(run_outgoing_moves());
 }
 
@@ -40,6 +43,10 @@ bool MoveSender::is_transferred(const pb::Move& move) const {
   if (outgoing && outgoing->move().epoch() == move.epoch())
     return outgoing->phase() == pb::MOVE_PHASE_TRANSFERRED;
   return context_.moves.has_passed(move);
+}
+
+bool MoveSender::is_change_log_full() const {
+  return context_.moves.get_last_change_id() > context_.log.get_space().total_bytes / kCapacityBytesPerChange;
 }
 
 bool MoveSender::is_in_phase(pb::MovePhase phase) const {
@@ -67,7 +74,8 @@ Task<Status> MoveSender::apply_order(const pb::SetRequest& request) {
 Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request) {
   const pb::Move& move = request.run_move().move();
   copy_deadline_ = context_.loop.now() + (request.run_move().paused() ? Duration::zero() : kOrderLifetime);
-  pacer_.set_rate_limit(request.run_move().max_bytes_per_second());
+  pause_time_ = copy_deadline_;
+  pacer_.set_rate_limit(is_change_log_full() ? 0 : request.run_move().max_bytes_per_second());
   SHOAL_CO_TRY(co_await apply_order(request));
   phase_changed_.notify_all();
   const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing();
@@ -75,8 +83,8 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   SHOAL_CO_ASSIGN(const bool is_cancelled, context_.moves.is_cancelled(move));
   status.set_is_cancelled(is_cancelled && !is_transferred(move));
   if (status.is_cancelled()) {
-    if (failed_verification_.first == move.epoch())
-      set_status(*status.mutable_last_batch_outcome(), failed_verification_.second);
+    if (cancellation_.first == move.epoch())
+      set_status(*status.mutable_last_batch_outcome(), cancellation_.second);
     co_return status;
   }
   const MonotonicTime deadline = context_.loop.now() + kReplyDelay;
@@ -175,8 +183,13 @@ Task<> MoveSender::run_outgoing_moves() {
     const bool is_copying = is_in_phase(pb::MOVE_PHASE_COPYING);
     if (!is_copying || is_paused() || !transfer_.last_batch_status) remove_client_limits();
     if (is_copying && !context_.moves.get_checksum()) {
-      cancel_unverified_move(
+      cancel_move(
           make_error(ErrorCode::kConflict, "it began before the upgrade, so its copy cannot be verified"));
+    }
+    if (is_copying && context_.loop.now() >= pause_time_ && !context_.is_fenced() && is_change_log_full()) {
+      cancel_move(make_error(ErrorCode::kNoSpace,
+                             "its log of changes grew too long during a pause: change_count={}",
+                             context_.moves.get_last_change_id()));
     }
     const bool must_cancel = is_copying && outgoing->move().epoch() < min_copying_epoch_;
     if (!outgoing || (is_paused() && is_copying && !must_cancel)) {
@@ -233,16 +246,19 @@ Task<Status> MoveSender::extend_checksum() {
 
 void MoveSender::handle_failed_verification(Error error) {
   context_.log.report_inconsistency(error);
-  if (is_in_phase(pb::MOVE_PHASE_COPYING)) cancel_unverified_move(std::move(error));
+  if (is_in_phase(pb::MOVE_PHASE_COPYING)) cancel_move(std::move(error));
 }
 
-void MoveSender::cancel_unverified_move(Error error) {
+void MoveSender::cancel_move(Error error) {
   const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
-  failed_verification_ = {epoch, std::move(error)};
+  cancellation_ = {epoch, std::move(error)};
   min_copying_epoch_ = std::max(min_copying_epoch_, epoch + 1);
 }
 
 Task<Status> MoveSender::send_batch() {
+  if (const std::uint64_t epoch = context_.moves.get_outgoing()->move().epoch();
+      transfer_.move_epoch != epoch)
+    transfer_ = {.move_epoch = epoch};
   if (!is_checksum_confirmed()) SHOAL_CO_TRY(co_await extend_checksum());
   // The destination would take over without a verification.
   if (!is_checksum_confirmed() && !is_in_phase(pb::MOVE_PHASE_COPYING)) co_return {};
@@ -250,10 +266,18 @@ Task<Status> MoveSender::send_batch() {
   const bool is_scanning = !transfer_.progress.scan_finished();
   const bool is_handed_off = context_.moves.get_outgoing()->phase() == pb::MOVE_PHASE_HANDED_OFF;
   const std::uint64_t last_change_id = context_.moves.get_last_change_id();
+  const bool is_limited = is_scanning && !is_handed_off && pacer_.has_rate_limit();
+  ScanBudget& budget = transfer_.scan_budget;
+  if (is_limited) {
+    SHOAL_CO_TRY(budget.update(context_.state, SlotSet(context_.moves.get_outgoing()->move().slots()),
+                               transfer_.progress.scan_cursor(), transfer_.scan_history));
+  }
   SHOAL_CO_ASSIGN(
       ExportBatch output,
       build_export_batch(context_.state, context_.moves, transfer_.scan_history, transfer_.progress,
-                         is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning)));
+                         is_handed_off ? MovePacer::kMaxBatchBytes : pacer_.get_batch_bytes(is_scanning),
+                         is_limited ? budget.get_max_exempt_count(last_change_id) : 0));
+  if (is_limited) budget.record_batch(context_.state.store, output);
   const std::uint64_t batch_id = context_.loop.generate_random();
   output.batch.mutable_next()->set_batch_id(batch_id);
   transfer_.scan_history.begin_batch(output.batch, last_change_id);
@@ -301,7 +325,7 @@ Task<Status> MoveSender::send_batch() {
   if (!is_scanning && (!is_checksum_confirmed() || transfer_.progress.batch_id() != batch_id)) co_return {};
   // Changes are sent at full speed: a limit below the rate of writes would keep the move from finishing.
   if (!is_scanning) co_return co_await try_hand_off(SlotSet(outgoing->move().slots()), last_change_id);
-  co_await pacer_.throttle(output.byte_count);
+  co_await pacer_.throttle(output.byte_count - output.exempt_byte_count);
   co_return {};
 }
 

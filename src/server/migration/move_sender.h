@@ -9,7 +9,7 @@
 #include "server/leases/watch_table.h"
 #include "server/migration/move_pacer.h"
 #include "server/service/leader_context.h"
-#include "state/migration/scan_history.h"
+#include "state/migration/scan_budget.h"
 
 namespace shoal {
 
@@ -32,8 +32,10 @@ class MoveSender {
  private:
   // The state of sending one move in this term.
   struct Transfer {
+    std::uint64_t move_epoch = 0;
     pb::ImportProgress progress;
     ScanHistory scan_history;
+    ScanBudget scan_budget;
     Status last_batch_status;
     bool is_taken_over = false;  // The destination serves the slots, but a voter of it may lack them.
     std::optional<MonotonicTime> handoff_time;  // When this leader last proposed the handoff.
@@ -46,6 +48,8 @@ class MoveSender {
   [[nodiscard]] bool is_paused() const {
     return context_.loop.now() >= copy_deadline_ || context_.is_fenced();
   }
+  // True if the change log may take over 1/32 of the capacity. Only the end of the move removes it.
+  [[nodiscard]] bool is_change_log_full() const;
   [[nodiscard]] bool is_in_phase(pb::MovePhase phase) const;
   Task<Status> apply_order(const pb::SetRequest& request);
   Task<> run_outgoing_moves();
@@ -65,7 +69,7 @@ class MoveSender {
   // Cancels the move if it is still copying. Otherwise the copy is repeated.
   void handle_failed_verification(Error error);
   // Makes run_outgoing_moves cancel the outgoing move. The status shows `error` as the reason.
-  void cancel_unverified_move(Error error);
+  void cancel_move(Error error);
   // `batch_change_id` was the last change id when the last batch was built.
   Task<Status> try_hand_off(SlotSet slots, std::uint64_t batch_change_id);
   // Ends the limits on mutations and leases that lead up to a handoff.
@@ -84,11 +88,12 @@ class MoveSender {
   Transfer transfer_;
   // A leader knows neither the pause nor the rate limit without a recent order.
   MonotonicTime copy_deadline_;
+  MonotonicTime pause_time_;  // As copy_deadline_, but a new leader first waits for an order.
   bool has_stopped_grants_ = false;
   std::uint64_t min_copying_epoch_ = 0;  // An earlier move is cancelled, unless it has been handed off.
   std::uint64_t confirmed_checksum_epoch_ = 0;
-  // The epoch of the last move that failed its verification, and the error.
-  std::pair<std::uint64_t, Status> failed_verification_;
+  // The epoch of the last move that this leader cancelled by itself, and the reason.
+  std::pair<std::uint64_t, Status> cancellation_;
   std::uint64_t exported_bytes_ = 0;
   std::uint64_t exported_bytes_at_start_ = 0;
   TaskScope tasks_;

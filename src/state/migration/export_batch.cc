@@ -10,6 +10,7 @@ namespace {
 // A batch is one log entry at the destination; these bounds limit how long it delays other commits.
 constexpr int kMaxBatchRecordCount = 1024;
 constexpr std::size_t kMaxScannedKeyCount = 4096;
+constexpr std::uint64_t kMaxExemptBytes = kMiB;
 
 // Returns false once the batch is full.
 bool add_record(Store& store, std::uint64_t max_bytes, ExportBatch& output, std::string_view key,
@@ -25,13 +26,20 @@ bool add_record(Store& store, std::uint64_t max_bytes, ExportBatch& output, std:
     record.set_value(value->data(), value->size());
     output.byte_count += value->size();
   }
-  return output.byte_count < max_bytes && output.batch.records_size() < kMaxBatchRecordCount;
+  return output.byte_count - output.exempt_byte_count < max_bytes &&
+         output.batch.records_size() < kMaxBatchRecordCount;
 }
 
-Status add_scanned_records(Store& store, std::uint64_t max_bytes, ExportBatch& output) {
+Status add_scanned_records(Store& store, const ScanHistory& history, std::uint64_t max_bytes,
+                           std::uint64_t max_exempt_count, ExportBatch& output) {
   pb::ImportProgress& next = *output.batch.mutable_next();
   const auto visit_record = [&](std::string_view key, std::string_view value) {
-    return add_record(store, max_bytes, output, key, value);
+    if (history.is_skipped(key)) return true;
+    if (!is_blob_key(key) && output.exempt_record_count < max_exempt_count) {
+      ++output.exempt_record_count;
+      output.exempt_byte_count += key.size() + value.size();
+    }
+    return add_record(store, max_bytes, output, key, value) && output.exempt_byte_count < kMaxExemptBytes;
   };
   SHOAL_ASSIGN(const std::optional<std::string> cursor,
                scan_slots(store, SlotSet(output.batch.move().slots()), next.scan_cursor(),
@@ -102,7 +110,8 @@ Status add_handoff(SetState& state, pb::ImportBatch& batch) {
 }  // namespace
 
 Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, const ScanHistory& history,
-                                       const pb::ImportProgress& progress, std::uint64_t max_bytes) {
+                                       const pb::ImportProgress& progress, std::uint64_t max_bytes,
+                                       std::uint64_t max_exempt_count) {
   const pb::OutgoingMove& outgoing = *moves.get_outgoing();
   ExportBatch output;
   *output.batch.mutable_move() = outgoing.move();
@@ -112,7 +121,7 @@ Result<ExportBatch> build_export_batch(SetState& state, const MoveState& moves, 
   output.batch.set_is_handed_off(outgoing.phase() == pb::MOVE_PHASE_HANDED_OFF);
   if (progress.has_discard_cursor()) return output;
   if (!progress.scan_finished()) {
-    SHOAL_TRY(add_scanned_records(state.store, max_bytes, output));
+    SHOAL_TRY(add_scanned_records(state.store, history, max_bytes, max_exempt_count, output));
     return output;
   }
   SHOAL_TRY(add_changed_records(state.store, history, moves.get_last_change_id(), max_bytes, output));

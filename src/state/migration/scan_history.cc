@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "state/namespace/keys.h"
+
 namespace shoal {
 namespace {
 
@@ -15,6 +17,22 @@ std::string encode_position(pb::ImportProgress progress) {
 }
 
 }  // namespace
+
+std::uint64_t parse_blob_id(std::string_view blob_key) {
+  return read_big_endian<std::uint64_t>(blob_key, blob_key.size() - sizeof(std::uint64_t));
+}
+
+void ScanHistory::skip_blobs(std::string_view first_key, std::uint64_t first_id, std::uint64_t last_id) {
+  if (!first_skipped_key_ || first_key < *first_skipped_key_) first_skipped_key_ = first_key;
+  first_skipped_id_ = first_id;
+  last_skipped_id_ = last_id;
+}
+
+bool ScanHistory::is_skipped(std::string_view key) const {
+  if (!first_skipped_key_ || key < *first_skipped_key_ || !is_blob_key(key)) return false;
+  const std::uint64_t blob_id = parse_blob_id(key);
+  return blob_id >= first_skipped_id_ && blob_id <= last_skipped_id_;
+}
 
 void ScanHistory::begin_batch(const pb::ImportBatch& batch, std::uint64_t last_change_id) {
   pending_range_.reset();
@@ -34,6 +52,7 @@ void ScanHistory::finish_batch(const pb::ImportProgress& progress) {
 }
 
 bool ScanHistory::has_sent(std::string_view key, std::uint64_t change_id) const {
+  if (is_skipped(key)) return false;
   const auto next = std::ranges::upper_bound(ranges_, key, {}, &Range::first_key);
   return next != ranges_.begin() && change_id <= std::prev(next)->last_change_id;
 }

@@ -2,6 +2,7 @@
 #include <rapidcheck.h>
 
 #include "state/migration/export_batch.h"
+#include "state/migration/scan_budget.h"
 #include "state/migration/slot_scan.h"
 #include "state/namespace/retry_records.h"
 #include "test_set/test_set.h"
@@ -40,8 +41,14 @@ struct TestMove {
   }
 
   Import build_import(TestSet& set, ScanHistory& set_history) {
+    if (budget) {
+      const SlotSet slots(set.get_moves().get_outgoing()->move().slots());
+      SHOAL_CHECK(budget->update(set.get_state(), slots, status.progress().scan_cursor(), set_history));
+    }
     ExportBatch output =
-        *build_export_batch(set.get_state(), set.get_moves(), set_history, status.progress(), 1);
+        *build_export_batch(set.get_state(), set.get_moves(), set_history, status.progress(), 1,
+                            budget ? budget->get_max_exempt_count(set.get_moves().get_last_change_id()) : 0);
+    if (budget) budget->record_batch(set.get_state().store, output);
     output.batch.mutable_next()->set_batch_id(++batch_count);
     set_history.begin_batch(output.batch, set.get_moves().get_last_change_id());
     Import import{.payloads = *set.get_state().store.read_blobs(std::move(output.blobs)).await_resume()};
@@ -72,6 +79,7 @@ struct TestMove {
   pb::MoveStatus status;
   std::vector<Import> imports;
   ScanHistory history;
+  std::optional<ScanBudget> budget;  // Present under a rate limit.
   std::uint64_t batch_count = 0;
   int mismatch_count = 0;
 };
@@ -306,6 +314,24 @@ TEST(Move, ContentThatIsWrittenAheadOfTheScanIsSentOnce) {
   std::size_t payload_count = 0;
   for (const TestMove::Import& import : move.imports) payload_count += import.payloads.size();
   EXPECT_EQ(payload_count, 2);
+}
+
+TEST(Move, LimitedScanEndsAlthoughEachBatchIsFollowedByNewBlobsAndInodes) {
+  TestMove move;
+  move.budget.emplace();
+  const InodeId inode_id = move.source.create_file("file", "initial");
+  move.begin();
+  for (int index = 0; index < 20; ++index) {
+    move.send_next_batch();
+    move.source.write_first_chunk(inode_id, 0, fmt::format("write{:02}", index));
+    for (const char* prefix : {"a", "b"}) move.source.create_file(prefix + std::to_string(index), "new");
+  }
+  EXPECT_TRUE(move.status.progress().scan_finished());
+  move.budget.reset();
+  move.finish();
+  EXPECT_EQ(move.destination.read_first_chunk(inode_id), "write19");
+  EXPECT_EQ(move.destination.list_keys(Table::kBlob).size(), 41);
+  EXPECT_EQ(move.mismatch_count, 0);
 }
 
 TEST(Move, OutdatedValuesFromAFormerLeaderAreOverwritten) {
