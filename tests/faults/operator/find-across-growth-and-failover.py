@@ -35,8 +35,10 @@ def inject_faults(cluster):
     cluster.add_servers(3)
     for set_id in cluster.get_sets():
         os.kill(cluster.get_pid(cluster.get_leader(set_id)), signal.SIGKILL)
-    require(cluster.wait_for_balance(120), "the rebalance did not end")
+    require(all(cluster.get_leader(set_id) for set_id in cluster.get_sets()), "a set has no new leader")
+    # A move ends only while all members of its destination run.
     run_shoal("cluster", "up", cluster.directory)
+    require(cluster.wait_for_balance(120), "the rebalance did not end")
 
 
 def check_outage(cluster):
