@@ -11,6 +11,6 @@ the recorded uses of its slots as incomplete, which disables their early removal
 
 **Cost.** Unlinked files of those slots keep their space while the source is down and the move is unrecorded.
 
-**Open.** The controller learns of a move's end only from the source, so clients without the redirect wait for its return or revival.
+Clients without the redirect [waited for the source](bug-failed-source-hides-moved-files.md) too.
 
 **Tests.** The script, and its variant `--striped` for the early removal.

@@ -246,6 +246,6 @@ The result must first match a second replica's, or a counter that the writes hav
 | A rebuild | The keys in the source's scan, and a checksum that its writes have kept | The rebuild logs its failure, and is repeated from the next source |
 | Removing a replaced member | The digests of the new member and of a majority | See [replication](../../docs/replication.md) |
 
-While a source lacks a member and another is a rebuilt copy that no comparison has verified, its moves wait.
+While a source lacks a member and another is a rebuilt copy that neither the checksum of keys nor a comparison has verified, its moves wait.
 A member whose state differs from the majority's is taken out of service and replaced.
 The listing of a narrow directory gives `EIO` if it finds fewer names than its inode counts. That of a wide one is not checked.

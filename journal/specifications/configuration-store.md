@@ -104,6 +104,7 @@ A drain of that set waits too, and `drain-set` refuses to start one.
 
 Pausing stops a move's copying, and so do 3 s without an order from the controller. The rate limit is divided equally among the
 recorded moves. It does not apply to the changes made during a copy, so a move finishes at any write rate.
+Once the change log has one change for each 8 KiB of the source's capacity, the source ignores the limit, and cancels the move if it is paused.
 
 ### Cancelled moves
 
