@@ -10,7 +10,8 @@ mount had removed, `getcwd` in the source gave `ENOENT` until its name was looke
 **Failed attempt.** The first version restored the dentry after 20 ms. A model that tested it independently kept the caller from running for longer, and
 the kernel then dropped the dentry again. The mount now also waits until the caller has applied the reply.
 
-**Not fixed.** In Linux 6.12's source, `ENOENT` from RMDIR invalidates the dentry too. The tester's script did not reproduce that on 7.3.
+**The same for `rmdir` (K115).** `ENOENT` from RMDIR invalidates the dentry too, if another mount renames the directory after the call's lookup. That reply now passes the same check.
+`mount/failed-rmdir-detaches-mount` lost its mount in the first round on Linux 6.12. It does not reproduce on 7.3.
 
 **Later.** A rename into a removed directory now [keeps its dentries](verdicts-names.md). The restoration remains for a source that another client has renamed, where `getcwd` can fail for some tens of milliseconds.
 
