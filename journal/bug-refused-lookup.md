@@ -15,10 +15,15 @@ A symbolic link is still refused at once, because the kernel follows it from its
 **Rejected.** The parent's GETATTR cannot refuse the search: it looks the same for a `stat` of the parent, and a caller outside the PID namespace shows no path.
 Refusing only the caller's next request would leave `O_PATH` and `/proc/self/fd` as a way in.
 
-**Cost on older kernels.** For a name that the kernel has cached, a squashed caller can learn that it exists: `open` with `O_PATH` succeeds, and `mkdir` gives `EEXIST`. It can enter a file system that is mounted on that name.
+**Cost on older kernels.** For a name that the kernel has cached, a squashed caller can enter a file system that is mounted on it.
 After such a lookup, that user's `fstat` of an earlier descriptor of the file gives `EACCES`. A revalidation that times out still unhashes a file's dentry there.
 
-A model that tested the fix independently showed that `statx` with `AT_STATX_DONT_SYNC` gives the size and owner too (`squashed-root-finds-private-name`, expected to fail on those kernels).
-Release 0.4.0 refused both. The fix stays, because there any refused `stat` by root detached other users' mounts. Refusing those two calls would need a new inspection of callers.
+**Regression.** A model that tested the fix independently showed that `open` with `O_PATH` succeeded on a cached name, and that `statx` with `AT_STATX_DONT_SYNC` gave its size and owner (`squashed-root-finds-private-name`).
+`mkdir` gave `EEXIST`. These calls send no request after the LOOKUP, and release 0.4.0 refused them.
+
+The first guess was that refusing them needs a new inspection of callers. But such a call sends no GETATTR for its target either, so each GETATTR of a directory in it checks a search.
+The mount already reads the call's registers for that request, to refuse `chdir`, and now refuses these calls in the same way (`squashed-root-probes-cached-name`).
+
+That leaves calls whose flags the mount does not know: `openat2` (the variant `openat2`, expected to fail on those kernels), `io_uring`, and callers that it may not trace. Errors that precede every request, such as `ENOTDIR`, also show that a name exists.
 
 **Tests.** `refused-lookup-gives-eintr-for-good`, and on Linux 6.12 and 6.18 `refused-lookup-unhashes-open-files` and `squashed-root-uses-cached-name`.

@@ -18,6 +18,40 @@ int get_open_access(std::uint64_t flags) {
   return ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) | ((flags & O_ACCMODE) != O_RDONLY ? W_OK : 0);
 }
 
+// True if each GETATTR of a directory in `call` checks for search permission. These calls can end without
+// another request that could be refused: on older kernels, the LOOKUP of a cached name has to succeed.
+bool only_searches_directories(const SystemCall& call) {
+  if (const std::optional<AccessCall> status = parse_stat_call(call)) {
+    const bool requests_fields =
+        call.number != SYS_statx || (call.arguments[3] & (STATX_BASIC_STATS | STATX_BTIME)) != 0;
+    return (status->flags & AT_STATX_SYNC_TYPE) == AT_STATX_DONT_SYNC || !requests_fields;
+  }
+  switch (call.number) {
+#ifdef SYS_open
+    case SYS_open:
+      return (call.arguments[1] & (O_PATH | O_CREAT)) != 0;
+    case SYS_creat:
+    case SYS_mkdir:
+    case SYS_mknod:
+    case SYS_symlink:
+    case SYS_readlink:
+#endif
+    case SYS_mkdirat:
+    case SYS_mknodat:
+    case SYS_symlinkat:
+    case SYS_readlinkat:
+    case SYS_open_tree:
+    case SYS_chdir:
+    case SYS_fchdir:
+    case SYS_chroot:
+      return true;
+    case SYS_openat:
+      return (call.arguments[2] & (O_PATH | O_CREAT)) != 0;
+    default:
+      return false;
+  }
+}
+
 }  // namespace
 
 std::optional<AccessCall> parse_access_call(const SystemCall& call) {
@@ -96,12 +130,9 @@ bool uses_io_uring(const SystemCall& call) {
 }
 
 int get_required_access(const SystemCall& call, std::uint32_t mode) {
+  if (S_ISDIR(mode)) return only_searches_directories(call) ? X_OK : 0;
   const int max_access = get_max_unrequested_access(mode);
   switch (call.number) {
-    case SYS_chdir:
-    case SYS_fchdir:
-    case SYS_chroot:
-      return S_ISDIR(mode) ? X_OK : 0;
 #ifdef SYS_open
     case SYS_open:
       return max_access & get_open_access(call.arguments[1]);

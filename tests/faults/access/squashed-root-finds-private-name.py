@@ -1,10 +1,8 @@
-"""A squashed root learns the existence, size and owner of a file in a directory of mode 0700.
-That needs Linux 6.18 or older.
+"""A squashed root does not learn the existence, size or owner of a file in a directory of mode 0700.
 
-Promise: under root squash "Root acts as uid and gid 65534" (docs/posix.md).
-
-Trigger: a user has used the file on that mount. Root then calls open with O_PATH, or statx with AT_STATX_DONT_SYNC,
-neither of which sends a request after the LOOKUP. With --control, the user has not used the file.
+The trigger needs Linux 6.18 or older, and a user who has used the file on that mount. Root then calls open with O_PATH,
+or statx with AT_STATX_DONT_SYNC, neither of which sends a request after the LOOKUP. With --control, the user has not
+used the file.
 """
 # Properties: seconds=10
 import os
