@@ -12,6 +12,8 @@ Every other request of a split call is written through.
 
 Cost, only with `write_behind`: a call above the budget of 4 to 16 MiB is no longer buffered.
 The mount cannot gather the call of a caller that it may not trace, or an asynchronous one. It writes such a request through if it may be full or follows a full one (`hidden-caller-leaves-partial-write`).
-That misses a vectored call of such a caller that the kernel splits before 1 MiB, since nothing shows the number of its buffers.
+
+The first version took only a request of about 1 MiB for full, and exempted appends. But nothing shows the number of buffers, and 256 buffers of one byte fill a request
+(the variant `vectored`, and `hidden-caller-leaves-partial-append`). So such a caller's writes are now buffered only below 256 bytes.
 
 `split-buffered-writes-match-counts` and the variants `.write-behind` of `split-writes-keep-content` and `split-appends-stay-whole` check the gathered content.

@@ -51,7 +51,8 @@ bool may_fill_request(std::uint64_t length, std::uint64_t buffer_count) {
 }
 
 std::size_t ChunkGatherer::remove_written_prefix(KernelWrite& write) {
-  const bool may_be_full = may_fill_request(write.content.size(), 1);
+  // Only its call shows the number of buffers.
+  const bool may_be_full = write.content.size() >= kMinSplitRequestLength;
   write.may_be_partial = may_be_full || write.offset == continuation_offset_;
   continuation_offset_ = may_be_full ? std::optional(write.arrival.end) : std::nullopt;
   const std::size_t length = std::min(gathered_.content.size(), write.content.size());
@@ -85,11 +86,13 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   const bool may_have_more =
       call.has_single_buffer() ? call.arguments[2] > request_length : call.is_vectored_write();
   if (call.has_single_buffer()) write.may_be_partial = may_have_more;
+  if (!write.may_be_partial) continuation_offset_.reset();
   if (!may_have_more) co_return;
   std::optional<std::uint64_t> call_end;
   if (write.may_buffer && write.arrival.may_append)
     call_end = co_await find_bufferable_end(kernel, call, write.thread_id, write.arrival.offset);
   write.may_be_partial = call_end != write.arrival.end;
+  if (!write.may_be_partial) continuation_offset_.reset();
   if (call_end ? *call_end <= write.arrival.end : !may_need_gathering(write) || !may_be_full) co_return;
   const std::uint64_t end = call_end.value_or(get_chunk_start(get_chunk_index(write.arrival.end) + 1));
 

@@ -1,7 +1,8 @@
 """A write that has returned must be whole or absent after a kill of a mount that cannot see its caller.
 
 The mount has write_behind and its own PID namespace. The set of the later chunks is down, so a write may also block.
-With --vectored, the call has so many small buffers that the kernel splits it within the first chunk.
+With --vectored, the call has so many small buffers that the kernel splits it within the first chunk. With --append,
+it appends.
 """
 # Properties: seconds=30 variant=vectored
 import concurrent.futures
@@ -18,7 +19,7 @@ FILE_COUNT = 8
 
 
 def write_record(path):
-    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY)
+    descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | (os.O_APPEND if "--append" in sys.argv else 0))
     return os.writev(descriptor, [b"x" * (RECORD_SIZE // BUFFER_COUNT) for _ in range(BUFFER_COUNT)])
 
 
