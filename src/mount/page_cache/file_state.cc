@@ -53,9 +53,11 @@ void FileState::update_padded_page(PageRange pages, std::uint64_t content_end,
 }
 
 void FileState::update_watchdog_entry() {
+  // The lock that blocks appends would also block close on older kernels, and so the exit of a process.
+  const bool blocks_appends = handles.writable != 0 && (has_appenders() || kernel.waits_for_writeback());
   kernel_file.set_size_use({.has_readers = handles.readable != 0,
                             .has_appenders = has_appenders(),
-                            .has_writers = handles.writable != 0,
+                            .has_writers = blocks_appends,
                             .has_writable_lease = lease->is_writable()},
                            get_size(), writable_pages);
 }

@@ -1,9 +1,9 @@
 """An idle job whose log is open for writing must end at SIGKILL while the log's set is down.
 
 The outage outlasts the watch. The trigger needs a kernel whose close takes the inode's lock, such as Linux 6.12. With
---control, the descriptor is read-only.
+--control, the descriptor is read-only. With --append, it has O_APPEND.
 """
-# Properties: seconds=25
+# Properties: seconds=25 variant=append
 import signal
 import subprocess
 import sys
@@ -28,7 +28,8 @@ def check_promise():
     cluster.create_volume(3)
     write_file(path := cluster.mount_volume() + "/job.log", b"")
     members = [cluster[name] for name in cluster.list_members(1)]
-    job = subprocess.Popen([sys.executable, "-c", PROGRAM, path, "rb" if IS_CONTROL else "wb"], stdout=subprocess.PIPE)
+    mode = "rb" if IS_CONTROL else "ab" if "--append" in sys.argv else "wb"
+    job = subprocess.Popen([sys.executable, "-c", PROGRAM, path, mode], stdout=subprocess.PIPE)
     require(job.stdout.readline(), "the job did not start")
     time.sleep(1)
     for member in members[:2]:
