@@ -1,20 +1,14 @@
-# `cached-read-lets-running-program-be-truncated` (open)
+# A page lease let a running program be changed
 
-Found by a model that tested release 0.4.0 independently. A tool opens a program with O_RDWR, copies it aside with sendfile, and rewrites it. Another host is running it.
+Covers `cached-read-lets-running-program-be-truncated` and its variant `fadvise`. A model that tested release 0.4.0 independently found it.
 
-**Promise:** "Another client's write or truncation fails with `ETXTBSY`". The only exceptions are a stopped or cut-off mount, and that "any client has a shared writable
-mapping of the file" (docs/posix.md). Here nothing is mapped.
+**How it showed.** A tool opened a program with `O_RDWR`, copied it aside with `sendfile`, and truncated it. The call succeeded, and a job on another host died of `SIGBUS`.
 
-**Trigger:** a descriptor with O_RDWR reads through the page cache before the change: by sendfile, or with --fadvise by POSIX_FADV_WILLNEED. A private read-only mapping
-has the same effect, even after munmap. The truncation succeeds, and the job dies of SIGBUS. With --control, the copy uses read.
+**Cause.** Every fill beside an `O_RDWR` descriptor takes a writable page lease. A mount refused no change that came under a page lease, because it could be a writeback, whose refusal would lose stores.
 
-**Cause, from reading:** PageFiller::try_fill_pages (src/mount/page_cache/page_filler.cc) takes a writable page lease for every fill while the file is open with O_RDWR.
-FileWatches::answer_permit_recall (src/client/cache/file_watch_permits.cc) then refuses no change under that lease, because it could be a writeback.
+**Fix.** A change says whether its sender has a writeback of the file in progress, and only then is its recall exempt from the refusal.
 
-**Proposed fix:** mark writebacks in their requests, and exempt only those. A direct write, a truncation and fallocate can be refused without losing a store.
+That alone misses a program that starts after the lease. Its mount then needs only a permit for leased pages, which a change under a lease does not recall.
+So `execve` now acquires the permit for all pages at its `open`, not at its first fault.
 
-**Same mistake:** none found.
-
-**Repeated:** 3 of 3, and 3 of 3 with --fadvise; control 0 of 2.
-
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+**Tests.** The script, and `running-program-keeps-its-content.connected` for the second order. A store to a mapping is still not refused, and [kills the program](bug-cut-off-program-runs-new-bytes.md).

@@ -1,20 +1,27 @@
-# `cut-off-program-runs-new-bytes` (open)
+# A running program executed new bytes (K33)
 
-Found by a model that tested release 0.4.0 independently. A program that is overwritten during a 4 s partition of its mount continues with the code of the new version
-(K33).
+Covers `cut-off-program-runs-new-bytes`. A model that tested release 0.4.0 independently found it.
 
-**Promise:** "Another client's write or truncation fails with `ETXTBSY`" (docs/posix.md; F18, which admits this bug).
+**How it showed.** A program was overwritten during a partition of its mount, and afterwards printed the result of the new version. A stopped mount and a store to a shared mapping had the same effect.
 
-**Trigger:** version 1 runs on a mount that is cut off, and another mount overwrites it with version 2. After the partition, the process prints the result of version 2.
-With --control, there is no partition. A refusal of the write and the death of the process are both accepted.
+**Cause.** The server learns of an execution only from the answer to a recall, and continues once the watch has expired. The mount then served page faults from the new content.
 
-**Cause, from reading:** PagePermitManager::run_recall (src/server/leases/page_permit_manager.cc) learns of an execution only from the holder's answer, and continues once
-the watch has expired. The mount then serves page faults from the new content.
+**Fix.** The handles of `execve` keep the file's write time. While it differs from the current one, the mount fills no page of the file, so the process gets `SIGBUS` at its next fault.
 
-**Proposed fix:** fail the reads of an executed handle once the content has changed, so that the process gets SIGBUS.
+## Rejected
 
-**Same mistake:** a stopped mount, and stores through a shared mapping (not run).
+| Option | Why not |
+|---|---|
+| Fail only the executed handle's reads | All handles share one page cache. A second start, or a cached read, would bring in new pages, which the old process maps without a request |
+| Compare the version | `chmod`, `link` and an installation by rename raise it, and would kill the program |
+| Compare the modification time and size | `touch` would kill the program, and a copy that restores the time would go unnoticed |
 
-**Repeated:** 3 of 3, control 0 of 1.
+So an inode whose modification time is set explicitly keeps the former one in `write_time`, until its next write. Only commands of version 4 set that field.
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+## Costs
+
+- 10 bytes in such an inode.
+- Until the old process has ended, `execve` of that file on its mount gives `ETXTBSY`, and mappings and cached reads fail. New descriptors use direct I/O, unless the mount has the option `page_cache` on a kernel before 6.6.
+- A write or writeback that changes no byte also kills the program, if it is not refused.
+
+**Tests.** The script, and `running-program-keeps-its-content` for ten kinds of change, with and without a partition.

@@ -11,3 +11,11 @@ up to 298 of 2,000 mappings on the host kept their old content.
 
 **Not fixed:** the variant `kill`. `SIGKILL` to process 1 ends every process that could act (`zap_pid_ns_processes`), and `fuse_abort_conn` drops no pages.
 A first process that only forks and waits would cover a crash or an OOM kill of the serving process, but not that signal. It is not built.
+
+These ways around it were examined, from the kernel's source:
+
+| Option | Obstacle |
+|---|---|
+| A watchdog outside the namespace | `pidns_install` admits only the caller's own namespace and its descendants |
+| Servers that wait for the pages | No process is left to report their removal, so the file could never be written again |
+| No pages on a mount in a PID namespace | It could run no program. A kill of the mount's cgroup has the same effect on the host anyway |

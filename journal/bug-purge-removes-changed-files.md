@@ -27,16 +27,22 @@ The first fix made every rename of a directory prepare a `SetParent` step, to co
 The first fix for dead mounts replaced the match by the attributes after the fence, and so accepted every change before it. Another independent model found that it removed files that were
 unmapped, written and synced after they matched (`purge-removes-file-written-after-unmapping`). The match is now never updated.
 
-## Still open: `purge-removes-mapped-file`
+## Untouched mappings
 
-FUSE does not report `mmap`, so a mapping in which no page has been touched is, for the mount, a file that is open for reading and writing. Opening sends no request to a set.
-These options were considered, and none was built:
+`purge-removes-mapped-file`: FUSE does not report `mmap`, so a mapping in which no page has been touched has no page lease. For the mount it is a file that is open for reading and writing.
 
-| Option | Obstacle |
+Every open file has a watch, though, or a proxy's lease whose recall turns it into one. So the leader polls the watchers once it has locked the content, and the purge spares a file that one has open with `O_RDWR`.
+A file without watchers costs nothing. A logged watch that has expired without a release spares the file too, until its holder has been silent for 12 s (`purge-removes-file-mapped-on-stopped-mount`).
+The leader keeps that fact in memory, so a failover shortens the period to the watch's term.
+
+The cost: a file that is open with `O_RDWR` and not mapped is spared as well, and a silent watcher delays its removal by up to one term.
+
+| Rejected option | Obstacle |
 |---|---|
 | Poll the sessions, as `ClosedFileCollector` does | The leader's log of uses is incomplete after a failover, and an answer takes 2 s, for which the file would have to stay locked |
-| A writable page lease at each `open` with `O_RDWR` | Two commits for each such open, and no read leases on the file. Merely open files would be spared, unlike today |
-| Search `/proc/*/maps` on a request of the purge | Needs the poll too, and such inspections have deadlocked mounts |
+| Notify the watchers as of a change | Applying attributes can need a read of the inode, which the purge's lock blocks |
+| A writable page lease at each `open` with `O_RDWR` | Two commits for each such open, and no read leases on the file |
+| Search `/proc/*/maps` on a request of the purge | Such inspections have deadlocked mounts |
 
 ## Tests
 

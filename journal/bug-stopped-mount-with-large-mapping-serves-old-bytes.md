@@ -1,20 +1,28 @@
-# `stopped-mount-with-large-mapping-serves-old-bytes` (open)
+# A stopped mount served old pages of a large file (K22)
 
-Found by a model that tested release 0.4.0 independently. On a stopped mount whose jobs map a file of 3 GiB, loads give old bytes after another mount's write has returned
-(K22).
+Covers `stopped-mount-with-large-mapping-serves-old-bytes`. A model that tested release 0.4.0 independently found it.
 
-**Promise:** "Once a call has returned, any later ... `read` ... on any client sees it ... through every cache" (docs/guarantees.md, P3; V9, which admits this bug).
+**How it showed.** 16 processes mapped 3 GiB on a stopped mount. Their loads gave old bytes for 1.9 to 4.7 s after another mount's write had returned.
 
-**Trigger:** 16 processes map one file, as aligners share an index. Their mount is stopped, and its watchdog runs. Another mount overwrites the last page. With --control,
-the file has 16 MiB. The test needs 4 GiB of memory.
+**Cause.** The watchdog starts to remove the pages when the watch expires, and its time grows with the pages and with the processes that map them. The server waited for a fixed time.
 
-**Cause, from reading:** ExpiredPageRemover::try_remove_pages (src/mount/watchdog/expired_page_remover.cc) starts when the watch expires, and its time grows with the
-mapped pages of all processes. The server waits only 0.2 lease terms longer.
+**Fix.** At the server, a logged watch with a page permit lasts longer by `get_page_removal_time`: 4 ms for each MiB of the file beyond 64 MiB, and at most 30 s. That is more than twice the slowest rate above.
+The holder's own term is unchanged. A proxy's lease does not replace such a watch, because a proxy does not wait longer.
 
-**Proposed fix:** report the mapped size in each renewal, and let the server's wait grow with it. Or start the removal earlier by its estimated duration.
+**Cost.** A dead mount that had pages of a large file delays its changes by that time. Each mount that has such pages needs a watch at the file's owner.
 
-**Same mistake:** about 100,000 open files (not run).
+## Rejected
 
-**Repeated:** 4 of 4 (old bytes for 1.9 to 4.7 s), control 0 of 1. With one process and 4 GiB, 1 of 2.
+| Option | Why not |
+|---|---|
+| Limit the cached pages to what the watchdog removes in time | About 256 MiB, so a mapped index would be read again and again |
+| Start the removal earlier | A healthy mount would lose its pages between two renewals |
+| Let the mount report its cached bytes | It needs a request before each growth, and the number of mapping processes stays unknown |
 
-**State.** No fix has been tried. The script is the test, and is expected to fail.
+## Still open
+
+The bound is an estimate. Only a confirmation by the watchdog would be exact, and it has no connection to the servers. Old pages remain possible:
+
+- if the removal takes longer than that, as for tens of GiB or hundreds of processes;
+- with about 100,000 open files, each of which is small;
+- if the leader changes while the mount is silent, because the log has no permits.

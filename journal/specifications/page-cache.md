@@ -94,17 +94,17 @@ If four other mounts or more watch a file, an append waits
 |---|---|
 | A watching mount reads into its page cache from a set that does not answer | A change waits about 1 s. The mount then discards that read and repeats it |
 | A watching mount is slow to remove its pages | A change waits for it. After `request_timeout` it fails with `ETIMEDOUT`, although it has taken effect |
-| A watching mount is dead, stopped or cut off | A change waits at most 2.9 s |
+| A watching mount is dead, stopped or cut off | A change waits at most 2.9 s. If that mount has a page permit, it waits 4 ms more for each MiB of the file beyond 64 MiB, up to 30 s |
 | Failover, handover or slot handoff | See [Caching](caching.md#failures) |
 | A mount's watch expires | Its watchdog process removes the pages and marks the size as unknown. Calls and page faults then wait for the mount. A page fault gives `SIGBUS` after about three times `request_timeout`, because the kernel repeats its read |
 | A mount is killed | The same, and they fail |
-| The watch expires on a file that is open for writing | The watchdog takes the inode's lock through `/proc/PID/fd`, for 1,024 files with a known appender and up to 256 others. It searches the last thread that opened the file for writing, and then all processes. Appends wait for the corrected size |
+| The watch expires on a file that is open for writing | The watchdog takes the inode's lock through `/proc/PID/fd`, for 1,024 files with a known appender and from Linux 6.16 up to 256 others. It searches the last thread that opened the file for writing, and then all processes. Appends wait for the corrected size |
 | An append gets past that lock, or the watchdog finds no descriptor | It fails with `EBUSY` if the size has changed meanwhile, or if the file is also open for reading |
 | The mount stops just before a reply, until its watch has expired | The call waits for a new watch, and its change is not repeated. So does an `open` with `O_APPEND` |
 
 The watchdog has these limits:
 
-- Its work grows with the number of open files and mapped pages, and a server does not wait for it. With gigabytes of mappings, or about 100,000 open files
+- Its work grows with the number of open files and mapped pages, and a server waits only for the estimate above, and not after a failover. With tens of GiB of mappings, or about 100,000 open files
   (fewer on a busy host), a stopped or cut-off mount can serve old pages and sizes until it has finished.
 - A modified page of a mapping stays in the kernel until the mount answers its writeback. On a fenced mount, `sendfile` and `splice` can read its lost stores until then.
   If it is the file's partial last page, they also use the old size.

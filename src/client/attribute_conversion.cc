@@ -24,6 +24,7 @@ Attributes to_attributes(const pb::Attributes& attributes) {
       .access_acl = attributes.access_acl(),
       .default_acl = attributes.default_acl()};
   result.version = get_inode_version(attributes);
+  result.write_time = get_write_time(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();
   if (attributes.directory().has_subdirectory_count())

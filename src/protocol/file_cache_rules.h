@@ -25,6 +25,17 @@ inline bool creates_file(const pb::SetRequest& request) {
 // A set with fewer usable bytes tells its writers to buffer nothing.
 constexpr std::int64_t kMinSpaceForBuffering = 256 * kMiB;
 
+// How long after the expiry of its watch a silent holder of a page permit may still have pages of a file. Its
+// watchdog unmaps each page from each process. The terms include the time for a small file.
+constexpr Duration get_page_removal_time(std::uint64_t file_size) {
+  constexpr std::uint64_t kMaxSmallFileSize = 64 * kMiB;
+  constexpr Duration kTimePerMiB = 4ms;
+  constexpr Duration kMaxTime = 30s;
+  const auto mib_count =
+      static_cast<std::int64_t>((file_size - std::min(file_size, kMaxSmallFileSize)) / kMiB);
+  return std::min(mib_count, kMaxTime / kTimePerMiB) * kTimePerMiB;
+}
+
 constexpr std::uint64_t kLeasedPageSize = 4 * kKiB;
 // The holder of a page lease may be fenced once it has missed this many renewals.
 constexpr int kMaxMissedPageRenewalCount = 12;

@@ -11,6 +11,11 @@ inline Timestamp get_inode_version(const pb::Attributes& attributes) {
   return attributes.changed_at() != 0 ? attributes.changed_at() : attributes.change_time();
 }
 
+// As a regular file's modification time, but only a change of its content sets it.
+inline std::int64_t get_write_time(const pb::Attributes& attributes) {
+  return attributes.has_write_time() ? attributes.write_time() : attributes.modification_time();
+}
+
 inline void set_change_time(pb::Attributes& attributes, Timestamp timestamp, std::int64_t file_time) {
   attributes.set_change_time(file_time);
   attributes.set_changed_at(timestamp != static_cast<Timestamp>(file_time) ? timestamp : 0);

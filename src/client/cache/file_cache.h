@@ -36,6 +36,8 @@ class FileCache {
   // True if a process executes the file. The cache then keeps its page permit, and other sessions' changes
   // fail.
   virtual Task<bool> is_executed() { co_return false; }
+  // True if a process may have a shared writable mapping, of which the cache learns only at its first fault.
+  [[nodiscard]] virtual bool allows_writable_mapping() const { return false; }
 
   // For a cache that buffers writes while FileWatches::may_buffer_writes is true.
 

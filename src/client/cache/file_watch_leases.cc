@@ -23,10 +23,16 @@ std::shared_ptr<ReadLease> FileWatches::find_lease(InodeId inode_id) {
   return lease && lease->session->grantor.is_proxy ? lease : nullptr;
 }
 
-bool FileWatches::try_apply_lease(Watch& watch) {
+bool FileWatches::try_apply_lease(Watch& watch, bool needs_permit) {
   const std::shared_ptr<ReadLease> lease = find_lease(watch.inode_id);
   const std::shared_ptr<FileCache> cache = watch.cache.lock();
   if (!lease || !cache) return false;
+  // A proxy does not wait for the removal of a silent holder's pages.
+  if ((needs_permit || watch.permit.reported_scope != pb::PagePermit::NO_PAGES) &&
+      get_page_removal_time(lease->reply.response.outcome().attributes().size()) != 0s) {
+    watch.lease_request_time = MonotonicTime::max();
+    return false;
+  }
   const MonotonicTime now = session_.get_loop().now();
   const MonotonicTime expiry_time = lease->get_expiry_time() - kSizeGracePeriod;
   if (expiry_time <= now + kWatchRequestMargin + 2 * kRenewalCheckPeriod) return false;

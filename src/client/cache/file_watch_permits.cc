@@ -40,7 +40,7 @@ Task<Status> FileWatches::acquire_page_permit(InodeId inode_id, PageScope scope)
 
 // A change recalls the lease first, and replace_lease_with_watch then reports the permit to the owner.
 bool FileWatches::try_derive_permit_from_lease(Watch& watch) {
-  if (!try_apply_lease(watch)) return false;
+  if (!try_apply_lease(watch, /*needs_permit=*/true)) return false;
   watch.permit.sequence = ++last_permit_sequence_;
   watch.permit.reported_scope = watch.permit.granted_scope = pb::PagePermit::ALL_PAGES;
   watch.expiry_time = {};  // The owner granted that term without the permit.
@@ -79,12 +79,13 @@ void FileWatches::end_expired_permit(Watch& watch) const {
     watch.permit.granted_scope = watch.permit.requested_scope = pb::PagePermit::NO_PAGES;
 }
 
-Task<> FileWatches::answer_permit_recall(pb::RecallAcknowledgement& acknowledgement) {
+Task<> FileWatches::answer_permit_recall(pb::Recall& recall) {
+  pb::RecallAcknowledgement& acknowledgement = *recall.mutable_acknowledgement();
   pb::PagePermit& recalled = *acknowledgement.mutable_page_permit();
   const auto watch = watches_.find(recalled.inode_id());
   const std::shared_ptr<FileCache> cache = watch == watches_.end() ? nullptr : watch->second->cache.lock();
-  // A change under a page lease can be a writeback, whose refusal would lose stores.
-  if (cache && recalled.scope() == pb::PagePermit::NO_PAGES) {
+  // The refusal of a writeback would lose stores.
+  if (cache && !recall.is_for_writeback()) {
     const bool is_executed = co_await cache->is_executed();
     acknowledgement.set_is_executed(is_executed);
   }

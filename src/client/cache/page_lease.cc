@@ -152,7 +152,9 @@ Task<> PageLease::run_writeback(std::shared_ptr<PageLease> self, Task<Status> wr
                                 std::shared_ptr<std::optional<Status>> status) {
   // It keeps the requests from carrying the id of a later lease, and is destroyed before `self`.
   const Pin held_pin = std::move(pin);
+  ++self->writeback_count_;
   *status = co_await writeback;
+  --self->writeback_count_;
   self->changed_.notify_all();
 }
 

@@ -81,6 +81,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   // For changes to carry. 0 without a lease.
   [[nodiscard]] std::uint64_t get_id() const { return lease_.lease_id(); }
   [[nodiscard]] bool is_writable() const { return lease_.is_writable(); }
+  [[nodiscard]] bool has_writeback() const { return writeback_count_ != 0; }
   // 0 without a lease.
   [[nodiscard]] Timestamp get_start_timestamp() const { return started_at_; }
   // Of the latest possible loss of stores to `pages` that a read has seen or a writeback has caused, or 0.
@@ -165,6 +166,7 @@ class PageLease : public std::enable_shared_from_this<PageLease> {
   std::size_t unleased_access_count_ = 0;
   std::size_t acquisition_count_ = 0;
   std::size_t cache_removal_count_ = 0;
+  std::size_t writeback_count_ = 0;
   std::uint64_t deferred_notification_count_ = 0;
   std::uint64_t confirmed_notification_count_ = 0;  // Of the deferred ones.
   std::list<PinnedRange> pins_;

@@ -77,7 +77,7 @@ Task<Status> CachedFile::prepare_open(int flags, bool uses_page_cache) {
 bool CachedFile::is_quiet() const {
   const Attributes& attributes = file_.attributes;
   return attributes.version != 0 && file_.handles.writable == 0 && !attributes.has_open_writes &&
-         !attributes.has_writable_pages &&
+         !attributes.has_writable_pages && !file_.has_outdated_execution() &&
          is_before_quiet_period(file_.client.get_router(), attributes.change_time);
 }
 
@@ -106,14 +106,36 @@ Task<Result<Bytes>> CachedFile::read_content(OpenFile& file, std::uint64_t offse
   co_return co_await file.read(offset, length);
 }
 
-Task<bool> CachedFile::is_executed() {
-  if (file_.handles.executed == 0) co_return false;
+Task<> CachedFile::wait_for_ended_executions() {
   const MonotonicTime deadline = file_.loop.now() + kReadAheadTimeout;
   co_await file_.kernel.wait_for_queued_requests(file_.inode_id);
   while (!file_.pending_fills.empty() && file_.loop.now() < deadline)
     co_await sleep_for(file_.loop, kProofPollInterval);
   co_await file_.kernel.wait_for_queued_requests(file_.inode_id);
+}
+
+Task<bool> CachedFile::is_executed() {
+  if (file_.handles.executed != 0) co_await wait_for_ended_executions();
   co_return file_.handles.executed != 0;
+}
+
+Task<Result<std::shared_ptr<const void>>> CachedFile::start_execution() {
+  // A change under a page lease recalls no lesser permit, and only a recall can be refused.
+  SHOAL_CO_TRY(
+      co_await file_.client.get_watches().acquire_page_permit(file_.inode_id, pb::PagePermit::ALL_PAGES));
+  // The attributes can lack this mount's own writes.
+  if (file_.may_have_changed || file_.attributes.version == 0) {
+    SHOAL_CO_ASSIGN(const Attributes attributes, co_await file_.client.get_attributes(file_.inode_id));
+    add_attributes(attributes);
+  }
+  if (file_.has_outdated_execution()) co_await wait_for_ended_executions();
+  if (file_.has_outdated_execution())
+    co_return make_error(ErrorCode::kTextBusy, "a process still executes former content of inode {}",
+                         file_.inode_id);
+  std::shared_ptr<const std::int64_t> write_time = file_.executed_write_time.lock();
+  if (!write_time)
+    file_.executed_write_time = write_time = std::make_shared<std::int64_t>(file_.attributes.write_time);
+  co_return std::shared_ptr<const void>(std::move(write_time));
 }
 
 bool CachedFile::is_kernel_size(std::uint64_t size) const {

@@ -56,6 +56,11 @@ struct FileState {
   void update_watchdog_entry();
 
   [[nodiscard]] bool allows_writable_mapping() const { return handles.read_write != 0; }
+  // True while a process executes former content. It would map any page that the kernel got.
+  [[nodiscard]] bool has_outdated_execution() const {
+    const std::shared_ptr<const std::int64_t> write_time = executed_write_time.lock();
+    return write_time && *write_time != attributes.write_time;
+  }
   [[nodiscard]] bool has_appenders() const { return handles.append != 0 || has_appended; }
 
   ActivityGuard start_activity(Activity type, PageRange pages);
@@ -82,7 +87,8 @@ struct FileState {
   std::list<PendingFill> pending_fills;
 
   HandleCounts handles;
-  Attributes attributes;  // The newest.
+  Attributes attributes;                                  // The newest.
+  std::weak_ptr<const std::int64_t> executed_write_time;  // The handles of execve own it.
   std::optional<std::pair<std::uint64_t /*version*/, Bytes>> small_content;
   PageRange writable_pages;  // Includes every page that a mapping can have modified.
   PageRange padded_page;     // The last page that was filled with both content and padding.

@@ -57,7 +57,8 @@ std::uint64_t FileTable::add_internal_handle(NodeId node_id, const Attributes& p
 }
 
 void FileTable::remove_handle(std::uint64_t handle_id) {
-  const OpenDescription& handle = *get_handle(handle_id);
+  OpenDescription& handle = *get_handle(handle_id);
+  handle.execution.reset();
   handle.inode->releases.remove_handle(handle_id);
   if (std::optional<NodeAttributes> closed = handle.inode->cache->remove_handle(handle.open_flags)) {
     // The kernel may have forgotten the node, and then looked up another.

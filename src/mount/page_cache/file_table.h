@@ -56,6 +56,7 @@ struct OpenDescription {
   bool is_released = false;  // The kernel sends RELEASE only after the writeback of the handle's mappings.
   bool has_unidentified_write = false;  // The call of the latest WRITE was asynchronous or untraceable.
   WritebackErrors::Cursor error_cursor;
+  std::shared_ptr<const void> execution;  // From CachedFile::start_execution.
   FilePositionGuard read_guard;
   FilePositionGuard write_guard;
   SlowWriteCalls slow_writes;

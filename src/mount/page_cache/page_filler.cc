@@ -179,6 +179,10 @@ Task<Status> PageFiller::try_fill_pages(Fill& fill) {
       !content.empty() && growth_.may_discard_content(end))
     SHOAL_CO_TRY(co_await growth_.wait_until_caching_is_safe(end));
   SHOAL_CO_TRY(check_lost_stores(pages));
+  if (file_.has_outdated_execution())
+    co_return make_error(ErrorCode::kIo,
+                         "inode {} has changed while a process executes it; page faults fail until that ends",
+                         file_.inode_id);
   if (locks_ != nullptr) SHOAL_CO_TRY(co_await locks_->check_locks());
   // The watchdog may have skipped these pages.
   if (file_.loop.now() - kPreparationDelay >= file_.kernel_file.get_expiry_time())

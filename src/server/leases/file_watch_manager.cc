@@ -21,6 +21,8 @@ bool changes_content(const pb::SetRequest& request) {
          (find_written_inode(request) != 0 && !request.has_reserve_chunks());
 }
 
+bool locks_content(const pb::SetRequest& request) { return request.prepare().step().locks_content(); }
+
 }  // namespace
 
 FileWatchManager::FileWatchManager(LeaderContext& context, LeaseLog& log, HolderConnections& connections,
@@ -106,17 +108,22 @@ bool FileWatchManager::finish_mutation(const pb::SetRequest& request, pb::Outcom
   if (get_error_code(outcome) != ErrorCode::kOk) return false;
   extensions_.record_change(request, outcome);
   if (request.has_watch_interest()) add_grants(request, outcome);
-  return changes_content(request) &&
-         !table_.find_watches(outcome.attributes().inode_id(), request.retry_id().session_id(), 1).empty();
+  const InodeId inode_id = outcome.attributes().inode_id();
+  if (locks_content(request) && table_.has_lapsed_watch(inode_id)) {
+    outcome.mutable_attributes()->set_has_writable_pages(true);
+    return false;
+  }
+  return (changes_content(request) || locks_content(request)) &&
+         !table_.find_watches(inode_id, request.retry_id().session_id(), 1).empty();
 }
 
-void FileWatchManager::push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
-                                   const ExpiryTimes& watchers) {
+void FileWatchManager::push_change(const Notification& notification, std::uint64_t notification_id) {
   pb::Recall message;
-  message.set_inode_id(attributes.inode_id());
-  *message.mutable_changed_attributes() = attributes;
+  message.set_inode_id(notification.attributes.inode_id());
+  *message.mutable_changed_attributes() = notification.attributes;
+  message.set_polls_mappings(notification.polls_mappings);
   message.mutable_acknowledgement()->set_recall_id(notification_id);
-  for (const auto& [session_id, expiry_time] : watchers) {
+  for (const auto& [session_id, expiry_time] : notification.pending) {
     message.set_session_id(session_id);
     connections_.push_recall(message);
   }
@@ -146,7 +153,7 @@ Task<> FileWatchManager::send_notification(std::shared_ptr<Notification> notific
     notification->changed.notify_all();
     if (pending.empty() || now >= notification->deadline) break;
     if (now >= push_time) {
-      push_change(notification->attributes, notification_id, pending);
+      push_change(*notification, notification_id);
       push_time = now + table_.get_push_period();
     }
     const MonotonicTime expiry_time =
@@ -177,6 +184,7 @@ std::shared_ptr<FileWatchManager::Notification> FileWatchManager::start_notifica
   auto notification = std::make_shared<Notification>(context_.loop);
   notification->attributes = attributes;
   notification->writer_id = session_id;
+  notification->polls_mappings = locks_content(request);
   notification->deadline = get_deadline(request);
   if (request.has_append() &&
       table_.find_watches(key.first, session_id, kMinBatchedWatcherCount).size() == kMinBatchedWatcherCount) {
@@ -201,6 +209,9 @@ Task<> FileWatchManager::notify_watchers(const pb::SetRequest& request, pb::Outc
     status = context_.state.check_ownership(request);
   }
   outcome.set_has_deferred_watchers(notification->has_deferred_watchers);
+  if (locks_content(request) &&
+      (notification->may_be_mapped || table_.has_lapsed_watch(outcome.attributes().inode_id())))
+    outcome.mutable_attributes()->set_has_writable_pages(true);
   if (status) co_return;
   outcome.Clear();
   set_status(outcome, status);
@@ -211,6 +222,7 @@ void FileWatchManager::acknowledge_change(const pb::SetRequest& request) {
   const auto notification = notifications_.find(acknowledgement.recall_id());
   if (notification == notifications_.end()) return;
   notification->second->acknowledged_ids.insert(request.session_id());
+  notification->second->may_be_mapped |= acknowledgement.allows_writable_mapping();
   if (notification->second->pending.erase(request.session_id()) != 0)
     notification->second->has_deferred_watchers |= acknowledgement.is_deferred();
   // The last watcher may be a writer of the batch, which does not wait for itself.

@@ -4,6 +4,9 @@
 // Invariant: a change of a file's content is acknowledged only after every other watcher has applied it, or
 // its watch has expired; see server/leases/watch_table.h. If a watcher defers the change, the reply says so,
 // and the writer asks again; see client/cache/page_lease.h.
+//
+// A step that locks a file's content polls the watchers. Its reply has has_writable_pages if a watcher
+// may have a mapping that has no page lease yet (journal/bug-purge-removes-changed-files.md).
 #pragma once
 
 #include <map>
@@ -53,7 +56,9 @@ class FileWatchManager {
     std::optional<std::uint64_t> writer_id;  // No value if several sessions have made the changes.
     bool is_sent = false;
     bool has_deferred_watchers = false;
-    MonotonicTime deadline;  // The latest of the requests that wait.
+    bool polls_mappings = false;
+    bool may_be_mapped = false;  // A watcher allows a shared writable mapping.
+    MonotonicTime deadline;      // The latest of the requests that wait.
     ExpiryTimes pending;
     std::set<std::uint64_t> acknowledged_ids;
     Notifier changed;
@@ -69,8 +74,7 @@ class FileWatchManager {
   Task<> send_batch(BatchKey key);
   void update_pending_watchers(Notification& notification);
   Task<> send_notification(std::shared_ptr<Notification> notification);
-  void push_change(const pb::Attributes& attributes, std::uint64_t notification_id,
-                   const ExpiryTimes& watchers);
+  void push_change(const Notification& notification, std::uint64_t notification_id);
   Task<> remove_unwatched_extensions();
 
   LeaderContext& context_;

@@ -101,8 +101,11 @@ void PagePermitManager::merge_permit(InodeId inode_id, std::uint64_t session_id,
 
 void PagePermitManager::record_permits(const pb::SetRequest& request) {
   for (const pb::PagePermit& permit : request.watch_interest().page_permits()) {
-    if (watches_.get_expiry_time({permit.inode_id(), request.session_id()}) > context_.loop.now())
-      merge_permit(permit.inode_id(), request.session_id(), permit);
+    const LeaseRecordId id(permit.inode_id(), request.session_id());
+    if (watches_.get_expiry_time(id) <= context_.loop.now()) continue;
+    merge_permit(id.first, id.second, permit);
+    if (const Result<pb::Inode> inode = get_inode(context_.state, id.first))
+      watches_.set_page_removal_time(id, get_page_removal_time(inode->attributes().size()));
   }
 }
 
@@ -198,8 +201,11 @@ PagePermitManager::Holders PagePermitManager::find_holders(const pb::SetRequest&
   return holders;
 }
 
-void PagePermitManager::push_recalls(InodeId inode_id, Scope allowed_scope, const Holders& holders) {
+void PagePermitManager::push_recalls(const pb::SetRequest& change, Scope allowed_scope,
+                                     const Holders& holders) {
+  const InodeId inode_id = find_written_inode(change);
   pb::Recall message;
+  message.set_is_for_writeback(change.may_be_writeback());
   message.set_inode_id(inode_id);
   message.mutable_acknowledgement()->set_recall_id(files_.at(inode_id).recall_id);
   pb::PagePermit& permit = *message.mutable_acknowledgement()->mutable_page_permit();
@@ -230,7 +236,7 @@ Task<Status> PagePermitManager::run_recall(const pb::SetRequest& change, Scope a
     if (now >= get_deadline(change)) co_return ErrorCode::kTimeout;
     SHOAL_CO_TRY(context_.state.check_ownership(change));
     if (now >= push_time) {
-      push_recalls(inode_id, allowed_scope, holders);
+      push_recalls(change, allowed_scope, holders);
       push_time = now + watches_.get_push_period();
     }
     const MonotonicTime expiry_time =

@@ -91,7 +91,7 @@ class PagePermitManager {
   [[nodiscard]] bool has_conflicting_change(InodeId inode_id, Scope scope) const;
   bool has_conflicting_open_write(InodeId inode_id, Scope scope);
   Holders find_holders(const pb::SetRequest& change, Scope allowed_scope);
-  void push_recalls(InodeId inode_id, Scope allowed_scope, const Holders& holders);
+  void push_recalls(const pb::SetRequest& change, Scope allowed_scope, const Holders& holders);
   Task<Status> run_recall(const pb::SetRequest& change, Scope allowed_scope);
   Task<> remove_expired_permits();
 

@@ -1,6 +1,7 @@
 #include "server/leases/watch_table.h"
 
 #include "base/common/safety_rule.h"
+#include "protocol/file_cache_rules.h"
 #include "protocol/slot_complement.h"
 #include "server/service/clock_error.h"
 
@@ -13,6 +14,7 @@ static_assert(kShortWatchRetention >= add_clock_error(kInheritedShortWatchTerm))
 // A holder must request a watch again after this time. That ends the watches that it does not know of.
 constexpr Duration kMaxWatchLifetime = 5min;
 constexpr Duration kHolderRetention = 10min;
+constexpr Duration kLapseRetention = kMaxMissedPageRenewalCount * kPageRenewalPeriod - kLongWatchTerm;
 constexpr Duration kPushPeriod = 100ms;
 constexpr int kMaxTransferredWatchCount = 65536;
 
@@ -115,6 +117,7 @@ std::shared_ptr<void> WatchTable::try_add_writer(LeaseRecordId id) {
 std::uint64_t WatchTable::add_watch(LeaseRecordId id, std::uint64_t sequence) {
   Holder& holder = holders_[id.second];
   Watch& watch = watches_[id];
+  lapse_end_times_.erase(id);
   watch.grant_time = holder.contact_time = context_.loop.now();
   watch.sequence = std::max(watch.sequence, sequence);
   if (!log_.is_logged(id, sequence)) {
@@ -126,9 +129,14 @@ std::uint64_t WatchTable::add_watch(LeaseRecordId id, std::uint64_t sequence) {
   return epoch_;
 }
 
+void WatchTable::set_page_removal_time(LeaseRecordId id, Duration duration) {
+  if (Watch& watch = watches_.at(id); log_.is_logged(id, watch.sequence))
+    watch.page_removal_time = std::max(watch.page_removal_time, duration);
+}
+
 void WatchTable::end_renewals(LeaseRecordId id, Watch& watch) {
   if (watch.lifetime_end != MonotonicTime::max()) return;
-  watch.lifetime_end = get_expiry_time(id.second, watch);
+  watch.lifetime_end = get_term_end(id.second, watch);
   holders_.at(id.second).outdated_inode_ids.insert(id.first);
 }
 
@@ -159,6 +167,7 @@ void WatchTable::apply_releases(std::uint64_t holder_id,
     if (watch != watches_.end() && !release.keeps_watch() &&
         (watch->second.sequence <= release.sequence() || !is_enforced(SafetyRule::kCheckReleaseSequence)))
       remove_watch(id);
+    if (!release.keeps_watch()) lapse_end_times_.erase(id);
     if (is_logged) continue;
     unlogged_releases.push_back(make_release(id, release.sequence(), release.keeps_watch()));
     if (context_.state.lease_records.find_write_lease(id.first) != nullptr) urgency = Urgency::kImmediate;
@@ -182,8 +191,12 @@ MonotonicTime WatchTable::get_contact_time(std::uint64_t holder_id) const {
   return holder == holders_.end() ? MonotonicTime::min() : holder->second.contact_time;
 }
 
-MonotonicTime WatchTable::get_expiry_time(std::uint64_t holder_id, const Watch& watch) const {
+MonotonicTime WatchTable::get_term_end(std::uint64_t holder_id, const Watch& watch) const {
   return std::min(watch.lifetime_end, get_renewal_time(holder_id) + add_clock_error(kLongWatchTerm));
+}
+
+MonotonicTime WatchTable::get_expiry_time(std::uint64_t holder_id, const Watch& watch) const {
+  return get_term_end(holder_id, watch) + watch.page_removal_time;
 }
 
 MonotonicTime WatchTable::get_expiry_time(LeaseRecordId id) const {
@@ -227,6 +240,15 @@ WatchTable::ExpiryTimes WatchTable::find_inherited_watches(InodeId inode_id, std
   return watchers;
 }
 
+bool WatchTable::has_lapsed_watch(InodeId inode_id) const {
+  const auto has_lapsed = [this](const auto& item) {
+    const auto& [id, watch] = item;
+    return get_expiry_time(id.second, watch) <= context_.loop.now() && log_.is_logged(id, watch.sequence);
+  };
+  return !get_inode_items(lapse_end_times_, inode_id).empty() ||
+         std::ranges::any_of(get_inode_items(watches_, inode_id), has_lapsed);
+}
+
 bool WatchTable::has_unlogged_watch(InodeId inode_id, std::uint64_t session_id) const {
   return !find_unknown_watches(inode_id).empty() ||
          std::ranges::any_of(get_inode_items(watches_, inode_id), [&](const auto& item) {
@@ -249,8 +271,12 @@ Task<> WatchTable::remove_expired_watches() {
     std::vector<LeaseRecordId> expired_ids;
     for (auto& [id, watch] : watches_) {
       if (now - watch.grant_time >= kMaxWatchLifetime) end_renewals(id, watch);
-      if (get_expiry_time(id.second, watch) <= now) expired_ids.push_back(id);
+      if (get_expiry_time(id.second, watch) > now) continue;
+      expired_ids.push_back(id);
+      if (log_.is_logged(id, watch.sequence))
+        lapse_end_times_[id] = get_term_end(id.second, watch) + kLapseRetention;
     }
+    absl::erase_if(lapse_end_times_, [now](const auto& item) { return item.second <= now; });
     for (const LeaseRecordId& id : expired_ids) remove_watch(id);
     std::vector<pb::LeaseRelease> revocations;
     for (const auto& [id, record] : context_.state.lease_records.get_records()) {

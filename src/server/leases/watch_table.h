@@ -34,6 +34,8 @@ class WatchTable {
 
   // Grants a watch, and returns its epoch, or 0 if it is unlogged. Requires a confirmed leader.
   std::uint64_t add_watch(LeaseRecordId id, std::uint64_t sequence);
+  // Delays the expiry of a valid watch, if that is logged. Its holder's pages can outlast it by `duration`.
+  void set_page_removal_time(LeaseRecordId id, Duration duration);
   // True if the record of the watch must commit before add_watch.
   [[nodiscard]] bool needs_record(LeaseRecordId id, std::uint64_t sequence) const;
   // Returns null if another session may have an unlogged watch of the file. Otherwise none is granted while
@@ -55,6 +57,9 @@ class WatchTable {
   [[nodiscard]] ExpiryTimes find_watches(InodeId inode_id, std::optional<std::uint64_t> session_id,
                                          std::size_t max_count = SIZE_MAX) const;
   [[nodiscard]] ExpiryTimes find_inherited_watches(InodeId inode_id, std::uint64_t session_id) const;
+  // True if a logged watch of the file has expired, and its holder may still have the file open: it has not
+  // released the watch, nor been silent for as long as the holder of a page lease may.
+  [[nodiscard]] bool has_lapsed_watch(InodeId inode_id) const;
   // It is shorter after a takeover, while holders connect and the predecessor's watches arrive.
   [[nodiscard]] Duration get_push_period() const;
 
@@ -69,6 +74,7 @@ class WatchTable {
     MonotonicTime grant_time;
     MonotonicTime lifetime_end;  // MonotonicTime::max() while renewals extend it.
     MonotonicTime inherited_expiry_time;
+    Duration page_removal_time{};
   };
 
   struct Holder {
@@ -90,6 +96,7 @@ class WatchTable {
   // The holder must request the watch again within one term.
   void end_renewals(LeaseRecordId id, Watch& watch);
   void remove_watch(LeaseRecordId id);
+  [[nodiscard]] MonotonicTime get_term_end(std::uint64_t holder_id, const Watch& watch) const;
   [[nodiscard]] MonotonicTime get_expiry_time(std::uint64_t holder_id, const Watch& watch) const;
   [[nodiscard]] ExpiryTimes find_unknown_watches(InodeId inode_id) const;
   [[nodiscard]] bool has_unlogged_watch(InodeId inode_id, std::uint64_t session_id) const;
@@ -103,7 +110,8 @@ class WatchTable {
   SlotSet owned_slots_;
   std::deque<Takeover> takeovers_;
   absl::btree_map<LeaseRecordId, Watch> watches_;
-  absl::btree_map<std::uint64_t, Holder> holders_;  // Includes the holder of every watch.
+  absl::btree_map<std::uint64_t, Holder> holders_;                 // Includes the holder of every watch.
+  absl::btree_map<LeaseRecordId, MonotonicTime> lapse_end_times_;  // Of removed watches.
   std::multiset<InodeId> pending_writer_inode_ids_;
   TaskScope tasks_;
 };
