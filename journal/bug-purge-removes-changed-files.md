@@ -33,7 +33,7 @@ unmapped, written and synced after they matched (`purge-removes-file-written-aft
 
 Every open file has a watch, though, or a proxy's lease whose recall turns it into one. So the leader polls the watchers once it has locked the content, and the purge spares a file that one has open with `O_RDWR`.
 A file without watchers costs nothing. A logged watch that has expired without a release spares the file too, until its holder has been silent for 12 s (`purge-removes-file-mapped-on-stopped-mount`).
-The leader keeps that fact in memory, so a failover shortens the period to the watch's term.
+Its record stays in the log for that long, so a new leader inherits the watch, and the period starts again.
 
 The cost: a file that is open with `O_RDWR` and not mapped is spared as well, and a silent watcher delays its removal by up to one term.
 

@@ -280,7 +280,8 @@ Task<> WatchTable::remove_expired_watches() {
     for (const LeaseRecordId& id : expired_ids) remove_watch(id);
     std::vector<pb::LeaseRelease> revocations;
     for (const auto& [id, record] : context_.state.lease_records.get_records()) {
-      if (id.first != kProxyClientsId && record.write_lease_id() == 0 && !watches_.contains(id))
+      if (id.first != kProxyClientsId && record.write_lease_id() == 0 && !watches_.contains(id) &&
+          !lapse_end_times_.contains(id))
         revocations.push_back(make_release(id, record.sequence()));
     }
     log_.start_releases(revocations, Urgency::kDeferred);

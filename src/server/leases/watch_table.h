@@ -111,7 +111,7 @@ class WatchTable {
   std::deque<Takeover> takeovers_;
   absl::btree_map<LeaseRecordId, Watch> watches_;
   absl::btree_map<std::uint64_t, Holder> holders_;                 // Includes the holder of every watch.
-  absl::btree_map<LeaseRecordId, MonotonicTime> lapse_end_times_;  // Of removed watches.
+  absl::btree_map<LeaseRecordId, MonotonicTime> lapse_end_times_;  // Their records stay until then.
   std::multiset<InodeId> pending_writer_inode_ids_;
   TaskScope tasks_;
 };

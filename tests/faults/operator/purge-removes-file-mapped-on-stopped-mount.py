@@ -1,7 +1,8 @@
 """A job has an untouched writable mapping, and its mount is stopped for less than 12 s. `shoal find --delete` must
 spare that file. It still removes a file that another mount has open only for reading, or only for writing.
 
-With --expired, the mount's watch has expired when the purge starts. Otherwise it does so during the purge.
+With --expired, the mount's watch has expired when the purge starts. Otherwise it does so during the purge. With
+--failover, the leader is then killed.
 """
 # Properties: seconds=15 variant=expired
 import mmap
@@ -34,6 +35,9 @@ def check_promise():
     os.kill(job_mount.process_id, signal.SIGSTOP)
     stop_time = time.monotonic()
     time.sleep(5 if "--expired" in sys.argv else 0)
+    if "--failover" in sys.argv:
+        os.kill(cluster.get_pid(cluster.get_leader(1)), signal.SIGKILL)
+        stop_time = time.monotonic()  # The new leader starts the period again.
     log(run_shoal("find", directory, "--min-size", "1", "--delete").stderr)
     os.kill(job_mount.process_id, signal.SIGCONT)
     require_timing(time.monotonic() - stop_time < MAX_SILENCE_SECONDS, "the mount was stopped for too long")
