@@ -48,7 +48,9 @@ void set_times(const SetState& state, pb::Attributes& attributes, const pb::SetA
   if (request.has_access_time()) attributes.set_access_time(request.access_time());
   if (request.access_time_now()) attributes.set_access_time(to_file_time(state.get_counters(), now));
   if (request.has_modification_time() || request.modification_time_now()) {
+    const std::int64_t write_time = get_write_time(attributes);
     update_modification_time(state, attributes, now);
+    if (S_ISREG(attributes.mode()) && state.command_version >= 4) attributes.set_write_time(write_time);
   }
   if (request.has_modification_time()) attributes.set_modification_time(request.modification_time());
   update_change_time(state, attributes, now);
@@ -162,6 +164,7 @@ void update_modification_time(const SetState& state, pb::Attributes& attributes,
     if (timestamp <= attributes.directory().modified_at()) return;
     attributes.mutable_directory()->set_modified_at(timestamp);
   }
+  attributes.clear_write_time();
   attributes.set_modification_time(to_file_time(state.get_counters(), timestamp));
   update_change_time(state, attributes, timestamp);
 }
