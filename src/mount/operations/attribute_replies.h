@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/runtime/task.h"
 #include "mount/kernel/request.h"
 
 namespace shoal {
