@@ -337,7 +337,8 @@ void run_snapshot_policy(Simulation& simulation) {
   expect_true(snapshot_count == 3 || snapshot_count == 4, "the schedule has {} snapshots", snapshot_count);
 
   Router& router = bed.admin.get_router();
-  const SnapshotSelector selector{.time = router.estimate_server_time().count()};
+  const SnapshotSelector selector{
+      .compute_time = [time = router.estimate_server_time()](Duration) { return time; }};
   const std::string expected_tree = writer.get_descriptions().back();
   const auto read_tree = [&]() -> Task<Result<std::string>> {
     SHOAL_CO_ASSIGN(const SnapshotReader reader, co_await open_snapshot(router, bed.project_id, selector));

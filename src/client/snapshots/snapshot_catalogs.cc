@@ -110,6 +110,13 @@ Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int
                     format_file_time(time), format_file_time(get_undo_window_start(catalog)));
 }
 
+Result<SnapshotEpoch> find_epoch(const pb::SnapshotCatalog& catalog, const SnapshotSelector& selector,
+                                 Duration current_time) {
+  if (!selector.compute_time) return find_named_epoch(catalog, selector.name);
+  SHOAL_ASSIGN(const Duration time, selector.compute_time(current_time));
+  return find_epoch_at(catalog, time.count(), current_time);
+}
+
 }  // namespace
 
 Task<Result<InodeId>> look_up_snapshot_project(Client& client, std::string path) {
@@ -128,9 +135,7 @@ Task<Result<pb::SnapshotCatalog>> fetch_snapshot_catalog(Router& router, InodeId
 
 Task<Result<SnapshotReader>> open_snapshot(Router& router, InodeId project_id, SnapshotSelector selector) {
   SHOAL_CO_ASSIGN(const pb::SnapshotCatalog catalog, co_await fetch_snapshot_catalog(router, project_id));
-  SHOAL_CO_ASSIGN(const SnapshotEpoch epoch,
-                  selector.name.empty() ? find_epoch_at(catalog, selector.time, router.estimate_server_time())
-                                        : find_named_epoch(catalog, selector.name));
+  SHOAL_CO_ASSIGN(const SnapshotEpoch epoch, find_epoch(catalog, selector, router.estimate_server_time()));
   const SnapshotReader reader(router, {project_id, epoch});
   SHOAL_CO_TRY(co_await reader.wait_until_readable({}));
   co_return reader;

@@ -8,7 +8,8 @@ namespace shoal {
 // A snapshot's name, or else a file time within the undo window.
 struct SnapshotSelector {
   std::string name;
-  std::int64_t time = 0;
+  // Gets the present time of the project's home, to which a time such as "15m ago" is relative.
+  std::function<Result<Duration>(Duration current_time)> compute_time;
 };
 
 // As Client::lookup_project, but the volume's root stands for the files outside every project.

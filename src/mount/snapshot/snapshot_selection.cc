@@ -11,9 +11,13 @@ Result<SnapshotSelector> parse_snapshot_selector(const std::optional<std::string
     SHOAL_TRY(validate_snapshot_name(*name));
     return SnapshotSelector{.name = *name};
   }
-  SHOAL_ASSIGN(const Duration file_time,
-               parse_time(*time, std::chrono::system_clock::now().time_since_epoch()));
-  return SnapshotSelector{.time = file_time.count()};
+  // This host's wall clock serves only to check the syntax. A wait for the servers does not shift the time.
+  SHOAL_TRY(parse_time(*time, std::chrono::system_clock::now().time_since_epoch()));
+  const auto compute_time = [text = *time,
+                             start_time = std::chrono::steady_clock::now()](Duration current_time) {
+    return parse_time(text, current_time - (std::chrono::steady_clock::now() - start_time));
+  };
+  return SnapshotSelector{.compute_time = compute_time};
 }
 
 }  // namespace shoal

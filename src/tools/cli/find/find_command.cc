@@ -30,6 +30,29 @@ Json describe_file(std::string_view path, const Attributes& file) {
           {"access_time", std::chrono::floor<std::chrono::seconds>(Duration(file.access_time)).count()}};
 }
 
+// Returns the earliest wall time of the sets. Each set dates its own files, so no one time gives their ages
+// if the clocks differ.
+Task<Result<Duration>> fetch_common_time(Router& router) {
+  constexpr Duration kMaxClockDifference = 1min;
+  pb::SetRequest request;
+  request.mutable_ping();
+  const MonotonicTime start_time = router.get_loop().now();
+  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
+                  co_await router.call_owners(kAllSlots, std::move(request)));
+  const auto get_time = [](const SetReply& reply) {
+    return Duration(reply.response.leader_time().agreed_time());
+  };
+  const auto [earliest, latest] = std::ranges::minmax_element(replies, {}, get_time);
+  const Duration difference = get_time(*latest) - get_time(*earliest);
+  if (difference <= kMaxClockDifference + (router.get_loop().now() - start_time))
+    co_return get_time(*earliest);
+  co_return make_error(
+      ErrorCode::kNotPermitted,
+      "the ages of files are unknown, since the clocks of set {} are {} ahead of those of set "
+      "{}; `shoal status` names the servers to correct",
+      latest->set_id, format_rounded_duration(difference), earliest->set_id);
+}
+
 class FindCommand {
  public:
   explicit FindCommand(const FindOptions& options) : options_(options) {}
@@ -60,13 +83,13 @@ class FindCommand {
       SHOAL_CO_ASSIGN(const tree::SnapshotLocation location,
                       co_await resolve_snapshot_operand(command_, options_.path, options_.config_path,
                                                         options_.snapshot));
-      const tree::FileSearch search = make_search(location.reader.get_router());
+      SHOAL_CO_ASSIGN(const tree::FileSearch search, co_await make_search(location.reader.get_router()));
       co_await tree::search_snapshot(location, options_.path, search, command_.progress);
       co_return {};
     }
     SHOAL_CO_ASSIGN(VolumePath path, parse_volume_operand(options_.path, options_.config_path));
     SHOAL_CO_ASSIGN(const tree::VolumeLocation location, co_await command_.resolve_path(std::move(path)));
-    const tree::FileSearch search = make_search(location.client.get_router());
+    SHOAL_CO_ASSIGN(const tree::FileSearch search, co_await make_search(location.client.get_router()));
     if (!options_.removes_files)
       co_return co_await tree::search_tree(location, options_.path, search, command_.progress);
     SHOAL_CO_ASSIGN(spared_file_count_,
@@ -75,14 +98,17 @@ class FindCommand {
   }
 
   // The servers' clocks have set the file times, so a wrong clock of this host selects no other files.
-  tree::FileSearch make_search(const Router& router) {
-    const Duration now = router.estimate_server_time();
+  Task<Result<tree::FileSearch>> make_search(Router& router) {
+    Duration now{};
+    if (options_.criteria.has_age_limit() || options_.prints_histograms) {
+      SHOAL_CO_ASSIGN(now, co_await fetch_common_time(router));
+    }
     has_started_ = true;
     if (options_.prints_histograms) histograms_.emplace(now);
-    return {.filter = options_.criteria.make_filter(now),
-            .name_pattern = options_.criteria.name_pattern,
-            .report_file = std::bind_front(&FindCommand::report_file, this),
-            .flush_reports = [this] { return writer_.flush_items(); }};
+    co_return tree::FileSearch{.filter = options_.criteria.make_filter(now),
+                               .name_pattern = options_.criteria.name_pattern,
+                               .report_file = std::bind_front(&FindCommand::report_file, this),
+                               .flush_reports = [this] { return writer_.flush_items(); }};
   }
 
   void report_file(std::string_view path, const Attributes& file) {

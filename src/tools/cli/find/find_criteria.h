@@ -11,6 +11,9 @@ struct FindCriteria {
   [[nodiscard]] Status validate_values(bool removes_files) const;
   // Ages count from `now`, a file time.
   [[nodiscard]] pb::InodeFilter make_filter(Duration now) const;
+  [[nodiscard]] bool has_age_limit() const {
+    return min_modification_age || max_modification_age || min_access_age || max_access_age;
+  }
 
   std::optional<Duration> min_modification_age;
   std::optional<Duration> max_modification_age;

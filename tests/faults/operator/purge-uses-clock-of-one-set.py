@@ -1,0 +1,46 @@
+"""`shoal find --older-than 30d --delete` spares the new files of two sets, although a third set's clocks are ahead.
+
+Trigger: the clocks of two members of the set that holds PATH jump ahead by 40 days. The files on the other sets were
+written seconds ago, and have the right times.
+
+With --control, only one clock jumps.
+"""
+# Properties: seconds=25
+import os
+import time
+
+from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, require, run_shoal, run_test, write_file
+from harness.processes import make_faketime_prefix
+
+
+def set_clock_offset(name, seconds):
+    write_file(f"{TEST_DIRECTORY}/offset.new", f"{seconds:+d}\n".encode())
+    os.rename(f"{TEST_DIRECTORY}/offset.new", f"{TEST_DIRECTORY}/offset-{name}")
+
+
+def get_prefix(node):
+    set_clock_offset(node.name, 0)
+    offset_path = f"{TEST_DIRECTORY}/offset-{node.name}"
+    return make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1")
+
+
+def check_promise():
+    cluster = Cluster()
+    cluster.create_volume(9, get_prefix=get_prefix)
+    mount_point = cluster.mount_volume()
+    paths = [f"/scratch/job{index}/output" for index in range(30)]
+    for path in paths:
+        write_file(mount_point + path, b"result")
+    wrong_set_id = cluster.locate_path("/")["inode"]["set_id"]
+    paths = [path for path in paths if cluster.locate_path(path)["inode"]["set_id"] != wrong_set_id]
+    require(paths, "all files are on one set")
+    for name in cluster.list_members(wrong_set_id)[:1 if IS_CONTROL else 2]:
+        set_clock_offset(name, 40 * 86400)
+    time.sleep(5)
+    criteria = "--older-than", "30d", "--not-accessed-for", "30d"
+    exit_code = run_shoal("find", mount_point + "/scratch", *criteria, "--delete", check=False).returncode
+    if removed_count := sum(not os.path.exists(mount_point + path) for path in paths):
+        return f"the purge removed {removed_count} of {len(paths)} new files on sets with right clocks; {exit_code=}"
+
+
+run_test(check_promise)
