@@ -70,6 +70,7 @@ Result<FileStatus> get_host_status(const FileDescriptor& descriptor, const std::
                      .size = status.stx_size,
                      .access_time = convert_time(status.stx_atime),
                      .modification_time = convert_time(status.stx_mtime),
+                     .change_time = convert_time(status.stx_ctime),
                      .device = makedev(status.stx_rdev_major, status.stx_rdev_minor)},
       .generation = convert_time((status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : status.stx_ctime)};
 }
