@@ -6,4 +6,7 @@
 
 **Fix.** `add-servers NAME` accepts a removed server that is still departing, and forms no set from it.
 
-**Test.** `PlanningTest.RemovedMemberIsAddedAgainAfterItsSuccessorFails`.
+**An incomplete fix.** It required the flag `was_removed`. The record of a server that is down at its removal is dropped, so it returns without that flag, as a model that tested the operator's tools independently found.
+Every departing member that is not added is now accepted.
+
+**Tests.** `PlanningTest.RemovedMemberIsAddedAgainAfterItsSuccessorFails` and `removal-of-down-server-cannot-be-cancelled`.

@@ -171,7 +171,10 @@ class AdminPlanner {
 
   Result<const pb::ServerRecord*> get_unassigned_server(const std::string& name) const {
     SHOAL_ASSIGN(const pb::ServerRecord* server, get_server(name));
-    if (monitor_.is_unassigned(*server)) return server;
+    if (monitor_.is_unassigned(*server)) {
+      if (!monitor_.is_disk_hung(make_member(*server))) return server;
+      return make_error(ErrorCode::kNotPermitted, "the disk of server {} hangs", name);
+    }
     if (const pb::SetRecord* set = configuration_.find_set_of_member(server->member_id())) {
       return make_error(ErrorCode::kExists, "server {} already belongs to set {}", name, set->id());
     }
@@ -196,15 +199,15 @@ class AdminPlanner {
     for (const std::string& name : std::set(request.server_names().begin(), request.server_names().end())) {
       SHOAL_ASSIGN(const pb::ServerRecord* server, get_server(name));
       // A removed server that is still departing can be added again, so that its set can keep it if its
-      // successor fails.
-      if (server->is_added() || !server->was_removed() ||
-          configuration_.find_set_of_member(server->member_id()) == nullptr)
+      // successor fails. One that was down has registered again without was_removed.
+      if (server->is_added() || configuration_.find_set_of_member(server->member_id()) == nullptr)
         SHOAL_TRY(get_unassigned_server(name));
       servers.push_back(*server);
     }
     if (!servers.empty()) return servers;
     for (const auto& [name, server] : configuration_.get_servers()) {
-      if (!server.is_added() && !server.was_removed() && monitor_.is_unassigned(server))
+      if (!server.is_added() && !server.was_removed() && monitor_.is_unassigned(server) &&
+          !monitor_.is_disk_hung(make_member(server)))
         servers.push_back(server);
     }
     if (servers.empty())

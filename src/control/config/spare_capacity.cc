@@ -57,6 +57,10 @@ std::vector<const pb::ServerRecord*> list_spares(const ServerMonitor& monitor) {
 std::vector<std::string> list_spare_warnings(const ServerMonitor& monitor) {
   const std::vector<const pb::ServerRecord*> spares = list_spares(monitor);
   std::vector<std::string> warnings;
+  for (const auto& [name, server] : monitor.get_configuration().get_servers()) {
+    if (monitor.is_unassigned(server) && monitor.is_disk_hung(make_member(server)))
+      warnings.push_back(fmt::format("server {} can join no set, because its disk hangs", name));
+  }
   for (const auto& [set_id, set] : monitor.get_configuration().get_sets()) {
     Status status;
     for (const pb::ServerRecord* spare : spares) {

@@ -18,7 +18,8 @@ Status check_spare_capacity(const ServerMonitor& monitor, const pb::SetRecord& s
 // Returns the live spares with empty disks.
 std::vector<const pb::ServerRecord*> list_spares(const ServerMonitor& monitor);
 
-// Returns a message for each set for which there are live spares, and all of them are too small.
+// Returns a message for each set for which there are live spares, and all of them are too small, and for
+// each unassigned server whose disk hangs.
 std::vector<std::string> list_spare_warnings(const ServerMonitor& monitor);
 
 }  // namespace shoal

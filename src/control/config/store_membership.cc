@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t kMinMemberCount = 3;
 constexpr std::size_t kMaxMemberCount = 7;
 constexpr Duration kProbeTimeout = 1500ms;
+constexpr Duration kLogProbeTimeout = 3s;
+constexpr Duration kLogPollInterval = 20ms;
 constexpr Duration kSettingsPollInterval = 2s;
 constexpr std::string_view kForeignStoreMessage =
     "belongs to another configuration store. Start it with an empty data_directory, and with a current "
@@ -81,20 +83,29 @@ const pb::RaftMember* find_logged_member(const DesiredMembers& desired, const pb
   return nullptr;
 }
 
-// Returns an empty string if the server will count towards a majority.
+bool has_hung_disk(const pb::NodeStatus& node) {
+  return node.replica().diagnostics().sync_latency().hung_seconds() > 0;
+}
+
+// Returns an empty string if the server will count towards a majority. A voter needs the log up to
+// `required_index`.
 std::string_view describe_unavailability(const pb::RaftMember& member, const Result<pb::NodeStatus>& node,
-                                         const pb::ReplicaStatus& leader) {
+                                         const pb::ReplicaStatus& leader, std::uint64_t required_index) {
   if (!node) return "does not answer";
   if (node->is_stopping()) return "is stopping";
   if (node->stop_reservation_ms() > 0) return "is reserved by safe-to-stop";
+  if (has_hung_disk(*node)) return "has a disk that hangs";
   const pb::MemberStatus* status = find_member_status(leader, member.id());
-  return status != nullptr && status->is_voter() && !is_working_voter(*status) ? "has not rejoined" : "";
+  if (status == nullptr || !status->is_voter()) return "";
+  if (!is_working_voter(*status)) return "has not rejoined";
+  return status->match_index() < required_index ? "has not acknowledged its leader's log" : "";
 }
 
 // `nodes` has the order of `addresses`.
 Result<std::vector<pb::RaftMember>> plan_members(const Replica& replica,
                                                  const std::vector<Address>& addresses,
-                                                 const std::vector<Result<pb::NodeStatus>>& nodes) {
+                                                 const std::vector<Result<pb::NodeStatus>>& nodes,
+                                                 std::uint64_t required_index) {
   const DesiredMembers desired = replica.get_desired_members();
   const pb::ReplicaStatus leader = replica.get_status();
   std::vector<pb::RaftMember> members;
@@ -111,7 +122,7 @@ Result<std::vector<pb::RaftMember>> plan_members(const Replica& replica,
       return can_reach_address(*nodes[index], addresses[peer_index]) &&
              can_reach_address(*nodes[peer_index], addresses[index]);
     };
-    std::string_view reason = describe_unavailability(member, nodes[index], leader);
+    std::string_view reason = describe_unavailability(member, nodes[index], leader, required_index);
     if (reason.empty() && !std::ranges::all_of(available_indexes, has_link))
       reason = "has no working link to another member";
     if (reason.empty()) {
@@ -156,10 +167,21 @@ Task<Status> StoreMembership::change_members(pb::SetConfigServers request, bool 
   const std::vector<Address> addresses(request.addresses().begin(), request.addresses().end());
   SHOAL_CO_TRY(validate_addresses(addresses, replica_.get_desired_members().members.size()));
   const auto nodes = co_await probe_node_links(transport_, addresses, kProbeTimeout);
+  // A member answers even if its disk is full or has just begun to hang, so it must also store a new entry.
+  std::uint64_t required_index = 0;
+  if (plan_members(replica_, addresses, nodes, required_index)) {
+    required_index = replica_.get_status().last_index() + 1;
+    static_cast<void>(replica_.propose_empty_entry());
+    EventLoop& loop = transport_.get_loop();
+    const MonotonicTime deadline = loop.now() + kLogProbeTimeout;
+    while (!plan_members(replica_, addresses, nodes, required_index) && loop.now() < deadline)
+      co_await sleep_for(loop, kLogPollInterval);
+  }
   // Another request may have been faster.
   is_needed = needs_change(replica_.get_desired_members(), request);
   if (!is_needed || !*is_needed) co_return to_status(is_needed);
-  SHOAL_CO_ASSIGN(const std::vector<pb::RaftMember> members, plan_members(replica_, addresses, nodes));
+  SHOAL_CO_ASSIGN(const std::vector<pb::RaftMember> members,
+                  plan_members(replica_, addresses, nodes, required_index));
   if (is_dry_run) co_return {};
   SHOAL_CO_TRY(replica_.propose_desired_members(members));
   transport_.get_loop().get_logger().info("changing the configuration servers to {}",
@@ -179,6 +201,8 @@ void StoreMembership::add_warnings(pb::ClusterStatus& status) const {
         fmt::format("{} {}. Stop that store's other members first", address, kForeignStoreMessage));
   std::vector<Address> differing_addresses;
   for (const Address& address : addresses) {
+    if (const auto hung = hung_diagnostics_.find(address); hung != hung_diagnostics_.end())
+      (*status.mutable_config_diagnostics())[address] = hung->second;
     const auto configured = configured_addresses_.find(address);
     if (configured != configured_addresses_.end() &&
         !std::ranges::is_permutation(configured->second, addresses))
@@ -200,6 +224,9 @@ Task<> StoreMembership::poll_settings_periodically() {
     const std::uint64_t own_group_id = replica_.get_status().group_id();
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       if (!nodes[index]) continue;
+      hung_diagnostics_.erase(addresses[index]);
+      if (has_hung_disk(*nodes[index]))
+        hung_diagnostics_.emplace(addresses[index], nodes[index]->replica().diagnostics());
       const std::uint64_t group_id = nodes[index]->replica().group_id();
       if (nodes[index]->is_config_server() && group_id != 0 && group_id != own_group_id)
         foreign_addresses_.push_back(addresses[index]);

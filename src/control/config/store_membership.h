@@ -22,7 +22,8 @@ class StoreMembership {
   // server that is not an empty configuration server, and members that would be too few to be safe.
   Task<Status> change_members(pb::SetConfigServers request, bool is_dry_run);
   // Names an unfinished change, each member that runs in another store, and each member whose setting
-  // config_servers differs from the members.
+  // config_servers differs from the members. Adds the diagnostics of the members whose disks hang, which a
+  // client's own probe may miss.
   void add_warnings(pb::ClusterStatus& status) const;
 
  private:
@@ -32,6 +33,8 @@ class StoreMembership {
   Replica& replica_;
   std::map<Address, std::vector<Address>> configured_addresses_;  // By member.
   std::vector<Address> foreign_addresses_;                        // Of members that run in another store.
+  std::map<Address, pb::ReplicaDiagnostics>
+      hung_diagnostics_;  // Of members whose last answer had a hung disk.
   TaskScope tasks_;
 };
 

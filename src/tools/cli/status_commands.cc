@@ -92,6 +92,7 @@ Task<> add_config_diagnostics(Transport& transport, pb::ClusterStatus& status) {
     if (nodes[index] && nodes[index]->replica().has_diagnostics())
       (*status.mutable_config_diagnostics())[addresses[index]] = nodes[index]->replica().diagnostics();
   }
+  for (const std::string& message : describe_stalled_store_members(status)) status.add_warnings(message);
 }
 
 Task<Status> show_status(const AdminContext& context, StatusOptions options) {

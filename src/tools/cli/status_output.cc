@@ -194,8 +194,24 @@ void print_least_healthy_sets(const pb::ClusterStatus& status, std::size_t print
 
 }  // namespace
 
+std::vector<std::string> describe_stalled_store_members(const pb::ClusterStatus& status) {
+  std::vector<std::string> descriptions;
+  for (const pb::MemberStatus& member : status.config_replica().members()) {
+    const std::string& address = member.member().address();
+    const auto diagnostics = status.config_diagnostics().find(address);
+    if (diagnostics != status.config_diagnostics().end() &&
+        diagnostics->second.sync_latency().hung_seconds() > 0) {
+      descriptions.push_back(fmt::format("the disk of configuration server {} hangs", address));
+    } else if (member.is_out_of_space() && member.match_index() < status.config_replica().last_index()) {
+      descriptions.push_back(fmt::format("configuration server {} has no space for its log", address));
+    }
+  }
+  return descriptions;
+}
+
 bool is_store_healthy(const pb::ClusterStatus& status) {
   return is_store_available(status) && !status.is_store_rolled_back() &&
+         describe_stalled_store_members(status).empty() &&
          std::ranges::all_of(status.config_replica().members(), &pb::MemberStatus::is_alive);
 }
 

@@ -12,6 +12,8 @@ namespace shoal {
 std::string get_health_name(const pb::ClusterStatus& status);
 
 bool is_store_healthy(const pb::ClusterStatus& status);
+// Returns a message for each member of the store that answers its leader, but cannot write its log.
+std::vector<std::string> describe_stalled_store_members(const pb::ClusterStatus& status);
 Json to_json(const pb::ClusterStatus& status);
 // At most 24 lines, whatever the size of the cluster.
 void print_status_summary(const pb::ClusterStatus& status);

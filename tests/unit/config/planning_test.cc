@@ -534,6 +534,23 @@ TEST_F(PlanningTest, SpareWithAHungDiskIsNotChosen) {
   EXPECT_THAT(get_member_names(1), ElementsAre("a1", "b1", "second-spare"));
 }
 
+TEST_F(PlanningTest, ServerWithAHungDiskIsReportedAndJoinsNoSet) {
+  create_one_set();
+  start_three_servers(2);
+  set_hung_time("b2", 20s);
+  run_controller();
+  EXPECT_THAT(build_cluster_status(monitor_, {}).warnings(), ElementsAre(HasSubstr("server b2")));
+  const Result<pb::ChangePlan> named_plan = execute([](auto& request) {
+    for (const char* name : {"a2", "b2", "c2"}) request.mutable_add_servers()->add_server_names(name);
+  });
+  ASSERT_FALSE(named_plan);
+  EXPECT_THAT(named_plan.error().message, HasSubstr("the disk of server b2 hangs"));
+  const Result<pb::ChangePlan> plan = add_servers();
+  ASSERT_TRUE(plan);
+  EXPECT_EQ(plan->sets_size(), 0);
+  EXPECT_THAT(plan->spare_names(), ElementsAre("a2", "c2"));
+}
+
 TEST_F(PlanningTest, RemovalWithoutSpareIsRefused) {
   create_one_set();
   EXPECT_THAT(remove_server("b1").error().message, HasSubstr("no live spare"));
