@@ -69,7 +69,8 @@ int shoal_publish(shoal_client* client, const char* path, const void* content, s
 #define SHOAL_O_WRITE_BEHIND 0x40000000
 
 /* flags is O_RDONLY, O_WRONLY or O_RDWR, with any of O_CREAT, O_EXCL, O_TRUNC, O_NOFOLLOW, O_SYNC, O_DSYNC,
- * O_NOATIME and O_CLOEXEC. Any other is -EINVAL. The file stays usable after its last link is removed. */
+ * O_NOATIME, O_CLOEXEC and SHOAL_O_WRITE_BEHIND. Any other is -EINVAL. The file stays usable after its last
+ * link is removed. */
 int shoal_open(shoal_client* client, const char* path, int flags, mode_t mode, shoal_file** file);
 /* Returns fewer than length bytes only at the end of the file. */
 ssize_t shoal_pread(shoal_file* file, void* buffer, size_t length, off_t offset);

@@ -145,7 +145,7 @@ about 5% of its share can stay that far from even.
 |---|---|
 | Create the volume | It exists; no set can be formed; a live server holds another volume's data |
 | Add servers | A named server is unknown, silent, or not empty |
-| Drain a set | It is the last one; another set lacks usable space for its share of the content and the index; a slot fits no other set, as far as 3 s of measuring show; a move to it waits for a member that is down |
+| Drain a set | It is the last one; another set lacks usable space for its share of the content and the index; a slot fits no other set, as far as the measurement shows; a move to it waits for a member that is down |
 | Replace or remove a member | The set has no leader, or no working majority without it; there is no spare, or it is too small |
 | Check a stop | A set or the store would be left without a working majority |
 
