@@ -39,7 +39,7 @@ def check_promise():
     for name in servers:
         cluster[name].start()
 
-    cluster.run_checked("clients", "evict", client_id)
+    cluster.run_checked("clients", "evict", "--force", client_id)
     results = {
         "fstat": get_call_result(os.fstat, descriptor),
         "pread": get_call_result(os.pread, descriptor, 1, 0),
