@@ -16,4 +16,4 @@ A rewrite keeps the content, so a stale time is harmless there.
 **What remains.** A write whose reservation preceded the unlink, a rewrite of a chunk that has not been written since, and the files that an earlier release has unlinked still make history.
 If a recovery finds a name for such a file, the snapshots since the lost unlink may lack its earlier content.
 
-**Test.** The script.
+**Tests.** The script, and `snapshot-keeps-file-changed-after-unlink`, which also reads a snapshot from before the unlink.
