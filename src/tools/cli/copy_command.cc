@@ -113,6 +113,10 @@ Status run_copy_command(const CopyOptions& options) {
         "warning: kept {} matching files that lack their source's hard links; --overwrite links them\n",
         progress.omitted_link_count);
   }
+  if (progress.omitted_partial_file_count != 0) {
+    fmt::print(stderr, "warning: omitted {} partial files of an unfinished copy into the source\n",
+               progress.omitted_partial_file_count);
+  }
   if (options.prints_json) {
     command.print_json_result({{"file_count", progress.file_count},
                                {"directory_count", progress.directory_count},

@@ -36,9 +36,10 @@ struct Progress {
   std::uint64_t directory_count = 0;
   std::uint64_t byte_count = 0;
   std::uint64_t error_count = 0;
-  std::uint64_t skipped_file_count = 0;       // A copy found them at its destination.
-  std::uint64_t omitted_attribute_count = 0;  // Extended attributes that a copy's destination refuses.
-  std::uint64_t omitted_link_count = 0;       // Skipped files that lack a hard link of their source.
+  std::uint64_t skipped_file_count = 0;          // A copy found them at its destination.
+  std::uint64_t omitted_attribute_count = 0;     // Extended attributes that a copy's destination refuses.
+  std::uint64_t omitted_link_count = 0;          // Skipped files that lack a hard link of their source.
+  std::uint64_t omitted_partial_file_count = 0;  // Files of an unfinished copy in the source.
 };
 
 }  // namespace shoal::tree
