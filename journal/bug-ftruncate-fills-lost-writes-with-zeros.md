@@ -6,4 +6,6 @@ After a mount had lost buffered writes, the writer's `ftruncate` to the final si
 Only `shoal_ftruncate` and `fallocate` checked the losses of their handle. A mount now does so before a truncation by descriptor to a size above 0.
 A `truncate` by path has no handle, and still succeeds.
 
-The test is `ftruncate-fills-lost-writes-with-zeros`.
+`shoal_ftruncate` also failed for a size of 0, unlike the manual and a mount, as a model that tested the library suspected. It now empties the file.
+
+The tests are `ftruncate-fills-lost-writes-with-zeros` and `library-cannot-empty-file-after-loss`.

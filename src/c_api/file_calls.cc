@@ -2,6 +2,7 @@
 #include "c_api/buffer_transfer.h"
 #include "c_api/file_handle.h"
 #include "client/data/append_limit.h"
+#include "client/data/write_budget.h"
 #include "client/data/writeback_errors.h"
 #include "client/file_status.h"
 #include "client/locks/lock_conversion.h"
@@ -17,6 +18,10 @@ Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   co_return co_await volume.clear_privilege_bits(handle.inode);
 }
 
+bool uses_write_behind(int flags) {
+  return (flags & (SHOAL_O_WRITE_BEHIND | O_DSYNC)) == SHOAL_O_WRITE_BEHIND;
+}
+
 ssize_t write_file(shoal_file* file, const void* content, size_t length, off_t offset, bool may_be_short) {
   return run_call([&]() -> Result<std::size_t> {
     SHOAL_TRY(check_writable(file));
@@ -26,6 +31,12 @@ ssize_t write_file(shoal_file* file, const void* content, size_t length, off_t o
       SHOAL_CO_TRY(co_await prepare_write(volume, *file));
       const std::string_view buffer(static_cast<const char*>(content), length);
       const MonotonicTime start_time = volume.get_client().get_router().get_loop().now();
+      // The call is buffered whole or not at all, so that the file holds a prefix of whole calls.
+      if (uses_write_behind(file->flags) && length != 0 && length <= WriteBudget::kMaxLimit) {
+        SHOAL_CO_ASSIGN(const std::optional<std::uint64_t> buffered_offset,
+                        co_await file->file->try_buffer_write(offset, Bytes(std::string(buffer))));
+        if (buffered_offset) co_return length;
+      }
       if (may_be_short) co_return co_await write_prefix_from_buffer(*file->file, offset, buffer, start_time);
       SHOAL_CO_TRY(co_await write_from_buffer(*file->file, offset, buffer, start_time));
       co_return length;
@@ -44,7 +55,7 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
     return client->run_path_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
       std::unique_ptr<OpenFile> handle;
-      if ((flags & (SHOAL_O_WRITE_BEHIND | O_DSYNC)) == SHOAL_O_WRITE_BEHIND) {
+      if (uses_write_behind(flags)) {
         client->may_buffer_writes = true;
         SHOAL_CO_ASSIGN(handle,
                         map_missing_inode(co_await volume.get_client().open_buffered_file(inode.inode_id)));
@@ -105,7 +116,7 @@ extern "C" int shoal_ftruncate(shoal_file* file, off_t length) {
     SHOAL_TRY(check_not_negative("length", length));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       // An extension would put zeros in the place of lost writes.
-      SHOAL_CO_TRY(co_await file->file->sync_writes());
+      if (length != 0) SHOAL_CO_TRY(co_await file->file->sync_writes());
       co_return co_await volume.truncate_file(file->inode, length);
     });
   });

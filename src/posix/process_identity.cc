@@ -1,6 +1,9 @@
 #include "posix/process_identity.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
 #include <cstdlib>
 #include <fstream>
 #include <vector>
@@ -29,7 +32,13 @@ std::vector<gid_t> get_supplementary_groups() {
 
 // Only such a map has every id, and so does each map of an enclosing namespace.
 bool is_complete_map(const std::vector<IdRange>& id_map) {
-  return id_map.empty() || id_map.front().id_count == UINT32_MAX;
+  return !id_map.empty() && id_map.front().id_count == UINT32_MAX;
+}
+
+// A kernel without user namespaces has no such file. That of a namespace is empty until its map is written.
+std::vector<IdRange> read_own_id_map(const char* map_path) {
+  if (::access(map_path, F_OK) != 0 && errno == ENOENT) return {{.id_count = UINT32_MAX}};
+  return read_id_map(map_path);
 }
 
 // A process sees only its parent namespace's ids, and that can be a rootless container too, whose id 0 is not
@@ -53,12 +62,12 @@ bool uses_namespace_ids() {
 
 Result<Caller> get_process_identity(Role role) {
   Caller caller{.uid = ::geteuid(), .gid = ::getegid(), .is_read_only = role == Role::kReadOnlyClient};
-  const std::vector<IdRange> gid_map = read_id_map("/proc/self/gid_map");
+  const std::vector<IdRange> gid_map = read_own_id_map("/proc/self/gid_map");
   std::vector<gid_t> groups = get_supplementary_groups();
   if (!is_complete_map(gid_map) && std::erase(groups, kOverflowId) != 0)
     caller.may_have_unmapped_group = [gid_map](std::uint32_t gid) { return !find_outer_id(gid_map, gid); };
   if (!uses_namespace_ids()) {
-    SHOAL_TRY(check_host_id(read_id_map("/proc/self/uid_map"), "uid", caller.uid));
+    SHOAL_TRY(check_host_id(read_own_id_map("/proc/self/uid_map"), "uid", caller.uid));
     SHOAL_TRY(check_host_id(gid_map, "gid", caller.gid));
     for (const gid_t gid : groups) SHOAL_TRY(check_host_id(gid_map, "gid", gid));
   }
