@@ -5,7 +5,7 @@ Found by models that tested the purge independently. An update was treated as a 
 | Script | Cause | Fix |
 |---|---|---|
 | `purge-removes-file-read-with-wrong-clock` | The client and the leader judged the age by their own wall clocks | The leader uses the servers' agreed time, and the client the later of that and its own |
-| `purge-removes-files-read-on-full-set` | A set that was using its reserve refused updates, but admitted removals | An update is admitted like a removal |
+| `purge-removes-files-read-on-full-set` | A set that was using its reserve refused updates, but admitted removals | An update that does not fit is [deferred](bug-reads-stop-full-set.md), and the purge sees it |
 | `purge-removes-files-read-under-snapshot-on-full-set` | Under a snapshot, an update copied the inode to the history, and so was refused as growth | It makes no version |
 | `large-copy-drops-access-time-updates` | Updates beyond 65,536 pending ones were dropped | There is no limit. A read waits while 256 updates for its set are in flight |
 | `copy-drops-access-time-updates` | A client's exit waited for 2 s | It waits until no update has finished for the request timeout. `shoal cp` then exits with 1, and other clients log a warning |

@@ -25,6 +25,7 @@ A change copies its inode's whole record, with the extended attributes, and a ch
 Only whole blocks before the file's first hole count as freed by a hole. If the hole ends beyond the first MiB, neither that MiB nor the first and last of its other chunks count.
 
 A refused call gives `ENOSPC`, a lock `ENOLCK`, and a page fault `SIGBUS`. Without a watch or a read lease, a client only caches less.
+An access time that does not fit is [deferred](../bug-reads-stop-full-set.md) without a wait.
 Before it refuses a change, the leader waits for space that is about to return:
 
 | Situation | The change |

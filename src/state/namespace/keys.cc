@@ -110,6 +110,7 @@ std::optional<std::size_t> find_slot_offset(Table table) {
     case Table::kNarrowEntryVersion:
     case Table::kSnapshotCatalog:
     case Table::kBlob:
+    case Table::kDeferredAccess:
     case Table::kBlockRange:
     case Table::kChunk:
     case Table::kDecision:

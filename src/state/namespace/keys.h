@@ -26,6 +26,7 @@ enum class Table : char {
   kHistorySize = '6',
   kSnapshotCatalog = '7',     // project id -> SnapshotCatalog
   kBlob = kBlobKeyPrefix,     // slot, blob id -> blob
+  kDeferredAccess = 'a',      // inode id -> AdvanceAccessTime without its inode_id
   kBlockRange = 'b',          // inode id, end block -> first block
   kChunk = 'c',               // slot, inode id, chunk index -> Chunk; index 0 has the epoch of the whole slot
   kDecision = 'd',            // slot, transaction id -> Decision
@@ -72,6 +73,7 @@ constexpr std::array kSlotTables = {Table::kChunkVersion,
                                     Table::kHistorySize,
                                     Table::kSnapshotCatalog,
                                     Table::kBlob,
+                                    Table::kDeferredAccess,
                                     Table::kBlockRange,
                                     Table::kChunk,
                                     Table::kDecision,
@@ -141,7 +143,7 @@ ChunkKeyParts parse_chunk_key(std::string_view key);
 Timestamp parse_removal_time(std::string_view removed_entry_key);
 // For kDecision and kIntent.
 TransactionId parse_transaction_id(std::string_view key);
-// For kWidening, kInode, kOrphan and kTruncated, whose keys end with it.
+// For kDeferredAccess, kWidening, kInode, kOrphan and kTruncated, whose keys end with it.
 InodeId parse_inode_id(std::string_view key);
 
 // Returns the position of the 16-bit slot in the table's keys, if they have one.

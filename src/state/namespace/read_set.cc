@@ -5,6 +5,7 @@ namespace shoal {
 void ReadSet::add_step(const pb::Step& step) {
   append_step_locks(step, locks);
   if (step.has_remove_directory()) keys.push_back(make_key(Table::kSnapshotCatalog, step.remove_directory()));
+  if (step.locks_content()) keys.push_back(make_key(Table::kDeferredAccess, step.drop_link()));
   if (step.remove_entry().updates_change_time())
     inode_access = {.inode_id = step.remove_entry().removed_inode_id(), .changes_attributes = true};
   if (const pb::EntryName* name = find_entry_name(step); name != nullptr && name->wide()) {
