@@ -6,7 +6,7 @@ The purge must spare those files and remove the others. Once there is space, the
 import os
 import time
 
-from harness import MIB, Cluster, log, require, run_shoal, run_test, wait_until, write_file
+from harness import MIB, Cluster, log, require, require_timing, run_shoal, run_test, wait_until, write_file
 from harness.full_set import fill_set
 from harness.trees import DAY
 
@@ -46,7 +46,7 @@ def check_promise():
         return [name for name in names if os.stat(f"{directory}/{name}").st_atime == old_time]
 
     log(f"{len(list_old_names())} access times are old")
-    require(list_old_names(), "every update has fitted")
+    require_timing(list_old_names(), "a compaction has made space for every update")
     arguments = ["find", directory, "--older-than", "30d", "--not-accessed-for", "30d", "--delete"]
     log(run_shoal(*arguments, check=False).stderr[-300:])
     if wrong_names := set(names) ^ set(os.listdir(directory)):
