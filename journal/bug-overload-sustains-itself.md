@@ -35,8 +35,8 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 
 ## Costs and limits
 
-- A client's request without bulk content has 23 more bytes.
-- A dead client's locks last longer on an overloaded set, [by the length of its queue](bug-overload-keeps-lock-of-dead-client.md). Locks and page leases still have one renewal for each file, and the terms of page and write leases do not slow down.
+- A client's request without bulk content has 32 more bytes.
+- A dead client's locks last longer on an overloaded set, [by the length of its queue](bug-overload-keeps-lock-of-dead-client.md). Locks and page leases still have one renewal for each file. [Other leases](bug-overload-expires-leases.md) last longer too.
 - After two late answers, an idle open file can be without a watch for up to 24 s. Its next use requests one.
 - The replies that a failed link drops after the server's host has acknowledged the requests now delay a new connection by 16 s instead of 2 s.
 - The first silence on a link whose queue is in the network still closes the connection, since it looks like a partition. That repeats the burst once.

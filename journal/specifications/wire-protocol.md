@@ -7,8 +7,10 @@ The rules and limits of release 0.4.0, case by case. [The manual](../../docs/wir
 A process opens one connection for each address and channel, on first use. The channels are default, bulk, stream and
 heartbeat, so that file data never queues ahead of a small message. The stream channel carries the content of large files, and
 its caller runs it on up to four other threads, which start on first use. An idle connection carries no frames and holds no buffer.
-A bulk or stream connection to a replica set closes after 1 to 2 minutes without a call.
+Any connection to a replica set but the default one closes after 1 to 2 minutes without a call.
 Until its bulk connection is open, a client sends a file's first MiB over the default connection if that has no call other than a probe.
+A client's renewals and probes use the default connection too. One that has waited there for 0.5 to 1 s, while 64 KiB arrived or are unacknowledged or a message is incomplete, times out.
+They then use the heartbeat channel, until that call or a later one is answered on the default connection.
 Frames that are sent in one iteration of the event loop share TLS records and one system call, up to 256 KiB at a time.
 
 A client that still uses a set after 3 to 8 s also opens the default channel to its followers, and checks those connections
@@ -23,7 +25,7 @@ every 30 s of use. A new leader therefore needs no handshakes from frequent user
 | A call's timeout passes | It fails with `kTimeout` about 20 ms later. The connection stays open |
 | The bulk or stream channel is still transferring messages | The timeouts of its calls restart, for up to a minute, so that a saturated link carries no repeated call. That ends for a call once one that started after its timeout is answered |
 | An answer is owed and nothing arrives | The connecting side sends one keepalive within 500 ms, and closes the connection after 2 s without an answer. A slow handler does not cause this, since the transport answers keepalives itself |
-| The same, while a request or probe to a leader waits on the default connection | The 2 s become 4 times the last silence, up to 22 s, and fall again with a quicker reply. A handshake has the same timeout, and a repeated one first waits a random time of up to 1.25 s. While the peer's host acknowledges every byte, the timeout is at least 16 s |
+| The same, while a request or probe to a leader waits on the default connection | The 2 s become 4 times the last silence of the peer's host, up to 22 s, and fall again with a quicker reply or after 10 s without such a request. A handshake has the same timeout, and a repeated one first waits a random time of up to 1.25 s. While the peer's host acknowledges every byte, the timeout is at least 16 s |
 | The timeout of such a request passes | It keeps waiting, for up to a minute, until a later call on its connection is answered. That call's round trip is added to its timeout. So a late reply counts, and a queue gets no repeated request |
 | Calls wait and the peer answers keepalives | The time between keepalives grows with the wait, up to 8 s |
 | TCP does not connect within 1 s, the peer's host is silent for 2 s during the handshake, or the handshake takes 30 s | The attempt fails |

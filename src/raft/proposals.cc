@@ -86,7 +86,9 @@ bool Proposals::fail_if_expired(const Proposal& proposal) {
 
 void Proposals::append_or_queue_proposal(Proposal proposal) {
   if (fail_if_expired(proposal)) return;
-  const bool is_bulk = proposal.byte_count >= kMinBulkBytes;
+  const bool is_bulk =
+      proposal.byte_count >= kMinBulkBytes ||
+      (!proposal.entry->payloads.empty() && !pacer_.has_small_payload_credit(proposal.byte_count));
   if (is_paused_) return paused_.push_back(std::move(proposal));
   if (!paused_.empty() ||
       (!is_bulk && !pacer_.try_reserve_bytes(proposal.byte_count, is_bulk, may_borrow_))) {
@@ -147,7 +149,7 @@ void Proposals::append_bulk_proposals() {
     Proposal proposal = std::move(queued_bulk_.front());
     queued_bulk_.pop_front();
     narrow_window_entry_count_ = std::max(narrow_window_entry_count_ - 1, 0);
-    appended_bulk_bytes_ += proposal.byte_count;
+    if (proposal.byte_count >= kMinBulkBytes) appended_bulk_bytes_ += proposal.byte_count;
     append_proposal(std::move(proposal));
     flush();
   }

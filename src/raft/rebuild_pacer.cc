@@ -20,6 +20,10 @@ constexpr std::uint64_t kAcknowledgedBytesPerGrantedByte = 2;
 constexpr Duration kStallTimeout = 2s;
 // Bulk proposals leave this much for small ones, which thus do not wait unless they are many.
 constexpr std::int64_t kReservedSmallCredit = kMiB;
+// The part of it that no proposal with a payload may spend, so that locks are renewed during any writes.
+constexpr std::int64_t kReservedMetadataCredit = kReservedSmallCredit / 2;
+// Such a proposal leaves more the larger it is: all of kReservedSmallCredit at the size of a bulk proposal.
+constexpr std::int64_t kReservedCreditPerByte = 8;
 
 }  // namespace
 
@@ -94,6 +98,12 @@ void RebuildPacer::reset_credit(std::uint64_t byte_count) {
 void RebuildPacer::grant_credit(std::uint64_t byte_count) {
   bulk_credit_ += static_cast<std::int64_t>(byte_count / 2);
   small_credit_ += static_cast<std::int64_t>(byte_count / 2);
+}
+
+bool RebuildPacer::has_small_payload_credit(std::uint64_t byte_count) const {
+  return node_.loop.now() >= expiry_time_ ||
+         small_credit_ >
+             kReservedMetadataCredit + kReservedCreditPerByte * static_cast<std::int64_t>(byte_count);
 }
 
 bool RebuildPacer::try_reserve_bytes(std::uint64_t byte_count, bool is_bulk, bool may_borrow) {

@@ -18,6 +18,8 @@ class RebuildPacer {
   void handle_tick();
   // `may_borrow` also permits the use of credit that the rest of the copy will grant.
   bool try_reserve_bytes(std::uint64_t byte_count, bool is_bulk, bool may_borrow);
+  // False if a small proposal with payloads must wait as a bulk one, and leave the credit to smaller ones.
+  [[nodiscard]] bool has_small_payload_credit(std::uint64_t byte_count) const;
 
  private:
   struct Progress {

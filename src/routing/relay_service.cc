@@ -30,7 +30,7 @@ void start_set_call(Transport& transport, const Route& route, Channel channel, M
   pb::RelayRequest header;
   header.set_destination_address(route.destination);
   header.set_timeout_ms(timeout / 1ms);
-  header.set_is_bulk(channel != Channel::kDefault);
+  header.set_is_bulk(channel == Channel::kBulk || channel == Channel::kStream);
   header.set_is_independent(request.is_independent);
   request.payloads.push_back(std::exchange(request.body, encode_body(header)));
   transport.start_call(route.relay, get_channel(header), Service::kRelay, std::move(request), timeout,

@@ -86,10 +86,12 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
   [[nodiscard]] bool is_transferring() const {
     return is_receiving_message() || get_unacknowledged_size(stream_.socket) > kMaxTlsRecordSize;
   }
-  // True if the peer's host has acknowledged all that was sent, whether or not its process has read it.
-  [[nodiscard]] bool is_acknowledged() const {
-    return get_unsent_size() == 0 && get_unacknowledged_size(stream_.socket) == 0;
+  // The bytes that the peer's host has not acknowledged, including the unsent ones.
+  [[nodiscard]] std::size_t get_outgoing_size() const {
+    return get_unsent_size() + get_unacknowledged_size(stream_.socket);
   }
+  // True if the peer's host has acknowledged all that was sent, whether or not its process has read it.
+  [[nodiscard]] bool is_acknowledged() const { return get_outgoing_size() == 0; }
 
  private:
   enum class State : std::uint8_t { kConnecting, kHandshaking, kEstablished, kClosed };

@@ -31,6 +31,8 @@ constexpr int kSilenceTimeoutInDelays = 4;
 constexpr int kMaxSilenceTimeoutFactor = 11;
 constexpr int kAcknowledgedSilenceTimeoutFactor = 8;
 constexpr int kReconnectDelayDivisor = 16;
+// Exceeds the period of a session's renewals, and the delay between the probes of its search.
+constexpr Duration kSilenceTimeoutRetention = 10s;
 
 }  // namespace
 
@@ -55,10 +57,18 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
   if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
   if (const Status status = admission_.check_can_call(); !status) return reply.set_value(status.error());
   is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
-  const std::uint64_t call_id = calls_.add_call(timeout, std::move(reply), request.accepts_late_reply);
+  if (request.accepts_late_reply) {
+    const MonotonicTime now = context_.loop.now();
+    if (now >= std::exchange(last_wait_time_, now) + kSilenceTimeoutRetention &&
+        !calls_.accepts_late_replies())
+      late_reply_silence_timeout_ = context_.options.silence_timeout;
+  }
+  const std::uint64_t call_id = calls_.add_call(timeout, reply, request.accepts_late_reply);
+  if (channel_ == Channel::kDefault && channel == Channel::kHeartbeat)
+    backlog_.add_renewal(call_id, std::move(reply));
   if (request.is_probe) last_probe_call_id_ = call_id;
   // Raft reacts to a closed connection.
-  if (channel_ == Channel::kBulk && service == Service::kSet &&
+  if (channel_ != Channel::kDefault && service == Service::kSet &&
       !std::exchange(has_recent_call_, true).has_value())
     schedule_idle_check();
   admission_.start_call(call_id, service, std::move(request));
@@ -225,6 +235,7 @@ void OutboundLink::handle_established(Role peer_role) {
 }
 
 void OutboundLink::handle_frame(Frame frame) {
+  backlog_.record_frame(frame);
   switch (frame.kind) {
     case FrameKind::kResponse:
       if (is_bulk_) calls_.record_progress();
@@ -249,7 +260,7 @@ void OutboundLink::handle_frame(Frame frame) {
 void OutboundLink::handle_bytes_received() {
   if (is_bulk_ && !calls_.empty() && connection_->is_transferring()) calls_.record_progress();
   if (!std::exchange(liveness_.has_received, true))
-    raise_silence_timeout(liveness_.silent_check_count * context_.options.keepalive_interval);
+    raise_silence_timeout(liveness_.unacknowledged_check_count * context_.options.keepalive_interval);
   liveness_.is_answer_owed = false;
 }
 
@@ -282,6 +293,8 @@ void OutboundLink::handle_failure(const Error& error) {
   liveness_ = {};
   liveness_timer_.cancel();
   admission_.reset();
+  backlog_ = {};
+  if (calls_.accepts_late_replies()) last_wait_time_ = context_.loop.now();
   calls_.fail_all_calls(call_error);
 }
 
@@ -308,7 +321,9 @@ void OutboundLink::schedule_liveness_check() {
 // Silence is counted in checks, not in elapsed time, so that a pause of this process closes nothing.
 void OutboundLink::check_liveness() {
   const TcpTransportOptions& options = context_.options;
+  backlog_.expire_delayed_renewals(*connection_);
   calls_.remove_expired_calls();
+  if (calls_.accepts_late_replies()) last_wait_time_ = context_.loop.now();
   if (calls_.empty() && !liveness_.is_answer_owed) {
     liveness_ = {};
     return;
@@ -316,7 +331,7 @@ void OutboundLink::check_liveness() {
   ++liveness_.check_count;
   const Duration silence = liveness_.silent_check_count * options.keepalive_interval;
   if (std::exchange(liveness_.has_received, false)) {
-    liveness_.silent_check_count = 0;
+    liveness_.silent_check_count = liveness_.unacknowledged_check_count = 0;
     liveness_.next_probe_check_count =
         liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
     // Shows the server that a slow reply, which holds its budget, is still being read.
@@ -324,6 +339,7 @@ void OutboundLink::check_liveness() {
   } else if (!liveness_.is_answer_owed && liveness_.check_count < liveness_.next_probe_check_count) {
     // The peer has answered since the last send, and the next probe is not due.
   } else if (!has_silence_expired(silence)) {
+    if (!connection_->is_acknowledged()) ++liveness_.unacknowledged_check_count;
     // One probe gets an answer. Those after 1, 2, 4... silence timeouts only show a host that has vanished.
     const auto timeout_count = static_cast<std::uint64_t>(silence / options.silence_timeout);
     if (silence == 0s || (silence % options.silence_timeout < options.keepalive_interval &&

@@ -1,15 +1,18 @@
 // The calling side of one (address, channel). It connects when it has something to send, and replaces a
-// connection that has failed or become silent. An idle bulk link to a replica set closes its connection, and
-// any other idle link runs no timer.
+// connection that has failed or become silent. An idle link to a replica set closes its connection unless it
+// is the default one, and any other idle link runs no timer.
 //
 // A queue looks like silence, and a replacement discards its replies and adds a handshake to it. So while a
 // call accepts a late reply, the silence timeout follows the measured delays and grows with each closure.
+// A raised timeout delays the end of a partition. So only delays in the network raise it, not a pause of the
+// peer's process, and it returns to its minimum when such calls cease.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "rpc/admission_client.h"
+#include "rpc/backlog_detector.h"
 #include "rpc/connection.h"
 #include "rpc/pending_calls.h"
 
@@ -33,6 +36,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     return !is_established() && context_.loop.now() < next_connect_time_ + 1s;
   }
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
+  [[nodiscard]] bool has_backlog() const { return backlog_.has_backlog(); }
   // True if it has no call, or only a probe.
   [[nodiscard]] bool is_idle() const { return !calls_.has_calls_other_than(last_probe_call_id_); }
 
@@ -72,6 +76,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   bool is_bulk_ = false;  // A call on kBulk or kStream has started since the link last had no calls.
   AdmissionClient admission_;
   PendingCalls calls_;
+  BacklogDetector backlog_;
   std::uint64_t last_probe_call_id_ = 0;
   std::shared_ptr<Connection> connection_;
   Peer peer_;  // The connection id is 0 unless the connection is established.
@@ -80,6 +85,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   MonotonicTime next_connect_time_;
   std::optional<MonotonicTime> connect_start_time_;  // Present until the connection is established.
   Duration late_reply_silence_timeout_;
+  MonotonicTime last_wait_time_;          // When a call that accepts a late reply was last seen pending.
   std::size_t failed_connect_count_ = 0;  // Selects among the addresses of a host name.
   bool is_resolving_ = false;             // A lookup may outlast several connection attempts.
   bool is_waiting_for_address_ = false;
@@ -99,6 +105,7 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     bool has_received = false;    // Since the last check.
     bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
     int silent_check_count = 0;
+    int unacknowledged_check_count = 0;  // Those of silent_check_count with unacknowledged bytes.
     int check_count = 0;
     int next_probe_check_count = 0;  // Applies unless an answer is owed.
   } liveness_;

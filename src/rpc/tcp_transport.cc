@@ -54,6 +54,15 @@ struct TcpTransport::State {
     return default_link.is_established() ? default_link : bulk_link;
   }
 
+  // For a session's renewals and probes. See BacklogDetector.
+  OutboundLink& get_renewal_link(const Address& address) {
+    OutboundLink& default_link = get_link(address, Channel::kDefault);
+    if (!default_link.has_backlog()) return default_link;
+    OutboundLink& heartbeat_link = get_link(address, Channel::kHeartbeat);
+    // A process that has run out of descriptors continues on the connection that it has.
+    return heartbeat_link.has_failed_to_connect() ? default_link : heartbeat_link;
+  }
+
   TransportContext context;
   absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
   std::optional<Listener> listener;
@@ -136,6 +145,12 @@ std::optional<ConnectionInfo> TcpTransport::describe_connection(ConnectionId con
 
 void TcpTransport::start_call(const Address& address, Channel channel, Service service, Message request,
                               Duration timeout, Promise<Result<Message>> reply) {
+  if (channel == Channel::kHeartbeat && service == Service::kSet) {
+    // A server's heartbeat links belong to Raft.
+    if (get_tls_context().get_role() == Role::kServer) channel = Channel::kDefault;
+    return state_->get_renewal_link(address).start_call(channel, service, std::move(request), timeout,
+                                                        std::move(reply));
+  }
   const bool is_stream = channel == Channel::kStream;
   if (is_stream && state_->stream_threads.assign_thread(address)) {
     // A process that has run out of descriptors continues on the connection that it has.

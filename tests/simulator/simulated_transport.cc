@@ -48,6 +48,8 @@ class SimulatedTransport::ReplySender {
 void SimulatedTransport::start_call(const Address& address, Channel channel, Service service, Message request,
                                     Duration timeout, Promise<Result<Message>> reply) {
   if (loop_.is_stopped()) return;
+  // As in TcpTransport without a backlog, which only rpc/backlog_detector.h can find.
+  if (channel == Channel::kHeartbeat && service == Service::kSet) channel = Channel::kDefault;
   const std::uint64_t call_id = ++last_call_id_;
   const std::shared_ptr<Connection> connection = get_connection(address, channel);
   calls_.emplace(call_id, PendingCall{connection->id, start_call_timer(call_id, timeout), std::move(reply),

@@ -25,8 +25,13 @@ bool is_release(const pb::ChangePageLease& change) {
 
 }  // namespace
 
-PageLeaseManager::PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer)
-    : context_(context), transport_(transport), proposer_(proposer), lease_changed_(context.loop) {
+PageLeaseManager::PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer,
+                                   const OverloadDetector& overload)
+    : context_(context),
+      transport_(transport),
+      proposer_(proposer),
+      overload_(overload),
+      lease_changed_(context.loop) {
   tasks_.spawn(count_missed_renewals());
 }
 
@@ -34,7 +39,14 @@ Task<> PageLeaseManager::count_missed_renewals() {
   while (true) {
     co_await sleep_for(context_.loop, kPageRenewalPeriod);
     for (auto& [lease_id, holder] : holders_) {
-      if (!renewing_ids_.contains(lease_id)) ++holder.missed_renewal_count;
+      holder.max_live_silence = std::max(holder.max_live_silence, overload_.get_max_live_silence());
+      const Duration silence =
+          (holder.missed_renewal_count + holder.excused_renewal_count) * kPageRenewalPeriod;
+      // It stays below the limit at which the holder is fenced, here or by a successor.
+      const bool is_excused =
+          holder.missed_renewal_count == kMaxInheritedRenewalCount && silence < holder.max_live_silence;
+      if (!renewing_ids_.contains(lease_id))
+        ++(is_excused ? holder.excused_renewal_count : holder.missed_renewal_count);
       holder.partitioned_period_count = holder.is_partitioned ? holder.partitioned_period_count + 1 : 0;
       if (std::exchange(holder.has_blocked_in_period, false)) ++holder.blocking_period_count;
     }
@@ -48,7 +60,7 @@ void PageLeaseManager::record_contact(std::uint64_t lease_id, std::uint64_t sess
   Holder& holder = holders_[lease_id];
   holder.session_id = session_id;
   holder.connection_id = connection_id;
-  holder.missed_renewal_count = 0;
+  holder.record_renewal();
 }
 
 void PageLeaseManager::record_release(const pb::ChangePageLease& change) {
@@ -93,7 +105,7 @@ void PageLeaseManager::start_renewal(std::uint64_t lease_id) {
   // Only renew_lease can tell whether a lease with more missed renewals has been fenced.
   if (const auto holder = holders_.find(lease_id);
       holder != holders_.end() && holder->second.missed_renewal_count < kMaxMissedPageRenewalCount)
-    holder->second.missed_renewal_count = 0;
+    holder->second.record_renewal();
 }
 
 Status PageLeaseManager::renew_lease(ConnectionId connection_id, const pb::SetRequest& request,

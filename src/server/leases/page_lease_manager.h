@@ -8,12 +8,14 @@
 #include "protocol/page_ranges.h"
 #include "server/admission/mutation_proposer.h"
 #include "server/leases/set_prober.h"
+#include "server/service/overload_detector.h"
 
 namespace shoal {
 
 class PageLeaseManager {
  public:
-  PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer);
+  PageLeaseManager(LeaderContext& context, Transport& transport, MutationProposer& proposer,
+                   const OverloadDetector& overload);
 
   // Proposes a ChangePageLease once no live lease conflicts with it, or after a timeout.
   Task<> change_lease(ConnectionId connection_id, pb::SetRequest& request, pb::SetResponse& response);
@@ -33,9 +35,16 @@ class PageLeaseManager {
 
  private:
   struct Holder {
+    void record_renewal() {
+      missed_renewal_count = excused_renewal_count = 0;
+      max_live_silence = {};
+    }
+
     std::uint64_t session_id = 0;
     ConnectionId connection_id = 0;
     int missed_renewal_count = 0;   // A count of periods, so that a pause of the leader adds at most 1.
+    int excused_renewal_count = 0;  // Further ones, which an overload explains.
+    Duration max_live_silence{};    // The greatest of OverloadDetector since the last renewal.
     PageRanges awaited_pages;       // Those of the oldest request that the lease still blocks.
     int blocking_period_count = 0;  // Since that request.
     bool has_blocked_in_period = false;
@@ -57,6 +66,7 @@ class PageLeaseManager {
   LeaderContext& context_;
   Transport& transport_;
   MutationProposer& proposer_;
+  const OverloadDetector& overload_;
   std::map<std::uint64_t, Holder> holders_;  // By lease id.
   std::multiset<InodeId> proposed_grants_;   // Other requests for these files wait, and so keep their order.
   std::multiset<std::uint64_t> renewing_ids_;

@@ -30,8 +30,8 @@ pb::LeaseRelease make_revocation(const pb::LeaseRecord& record) {
 }  // namespace
 
 WriteLeaseRecaller::WriteLeaseRecaller(LeaderContext& context, LeaseLog& log, HolderConnections& connections,
-                                       WatchTable& watches)
-    : context_(context), log_(log), connections_(connections), watches_(watches) {
+                                       WatchTable& watches, const OverloadDetector& overload)
+    : context_(context), log_(log), connections_(connections), watches_(watches), overload_(overload) {
   tasks_.spawn(recall_unwatched_leases());
 }
 
@@ -113,6 +113,7 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
       connections_.push_recall(make_recall(*record));
       const Duration silence = measure_silence(*record);
       const MonotonicTime renewal_time = watches_.get_renewal_time(holder_id);
+      recall.max_live_silence = std::max(recall.max_live_silence, overload_.get_max_live_silence());
       // A logged silence precedes the takeover, after which a holder gets one term to find this leader.
       const bool is_silent =
           (silence >= kMinRecallDuration && now >= renewal_time + kWriteLeaseTimeout) ||
@@ -120,7 +121,8 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
       const bool is_partitioned =
           recall.partition.is_current(now) &&
           recall.partition.end_time - recall.partition.start_time >= kWriteLeaseTimeout;
-      if (is_silent || is_partitioned || context_.state.evicted_clients.get_ids().contains(holder_id)) {
+      if ((is_silent && silence >= recall.max_live_silence) || is_partitioned ||
+          context_.state.evicted_clients.get_ids().contains(holder_id)) {
         const pb::LeaseRelease revocation = make_revocation(*record);
         log_.start_releases({&revocation, 1}, Urgency::kImmediate);
       } else if (std::chrono::abs(silence - record->silence_ms() * 1ms) >= kSilenceLogPeriod &&

@@ -1,19 +1,21 @@
 // Ends the write leases that other sessions' requests conflict with. A holder answers a recall by saving its
 // buffered writes and releasing the lease. It loses the lease otherwise, and the state machine then refuses
 // those writes, only if it is evicted, or if for kWriteLeaseTimeout of the recall it
-// - is silent. That duration is logged, so the next leader or owner continues it.
+// - is silent, and no overload explains it. That duration is logged, so the next leader or owner continues
+// it.
 // - cannot reach a set that has some of its chunks and that answers this leader.
 #pragma once
 
 #include "server/leases/set_prober.h"
 #include "server/leases/watch_table.h"
+#include "server/service/overload_detector.h"
 
 namespace shoal {
 
 class WriteLeaseRecaller {
  public:
   WriteLeaseRecaller(LeaderContext& context, LeaseLog& log, HolderConnections& connections,
-                     WatchTable& watches);
+                     WatchTable& watches, const OverloadDetector& overload);
 
   void start_recall(InodeId inode_id);
   // Returns once the file's present write lease has ended. Fails with kUnavailable after kMaxQueueWait.
@@ -40,6 +42,7 @@ class WriteLeaseRecaller {
 
   struct Recall {
     Period partition;
+    Duration max_live_silence{};  // The greatest of OverloadDetector during the recall.
     bool is_logging_silence = false;
   };
 
@@ -53,6 +56,7 @@ class WriteLeaseRecaller {
   LeaseLog& log_;
   HolderConnections& connections_;
   WatchTable& watches_;
+  const OverloadDetector& overload_;
   SetProber prober_{context_};
   std::map<InodeId, Recall> recalls_;
   // By holder. They span its files, so that a listing of a dead client's files waits only once.

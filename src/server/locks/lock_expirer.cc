@@ -12,16 +12,12 @@ namespace {
 constexpr Duration kScanPeriod = 1s;
 // A paused leader receives no renewals, so a longer interval between two scans does not count.
 constexpr Duration kMaxCountedInterval = 2 * kScanPeriod;
-// A dead client's locks must expire even if the overload never ends.
-constexpr Duration kMaxLockTimeout = 4min;
-// A renewal passes the queue on a connection that its sender then closes, twice in a handshake, and again.
-constexpr int kQueuePassCount = 4;
 // Longer than the period of renewals, so that nothing is logged about a live holder.
 constexpr Duration kOverdueAge = kFileLockTimeout / 4;
 constexpr std::size_t kBatchKeyCount = 256;
 
 Duration compute_lock_timeout(Duration queue_delay) {
-  return std::clamp(kLockRenewalPeriod + kQueuePassCount * queue_delay, kFileLockTimeout, kMaxLockTimeout);
+  return std::max(compute_queued_renewal_interval(queue_delay), kFileLockTimeout);
 }
 
 }  // namespace

@@ -1,26 +1,46 @@
 #include "server/service/overload_detector.h"
 
+#include "protocol/file_lock_rules.h"
+
 namespace shoal {
 namespace {
 
 // A period ends after this many timely requests in a row.
 constexpr int kMaxScore = 8;
+// A dead client's locks and leases must expire even if the overload never ends.
+constexpr Duration kMaxRenewalInterval = 4min;
+// A renewal passes the queue on a connection that its sender then closes, twice in a handshake, and again.
+constexpr int kQueuePassCount = 4;
+
+Duration compute_delay(std::int64_t expected_time_ns, std::int64_t time_ns) {
+  return Duration(expected_time_ns > 0 && expected_time_ns < time_ns ? time_ns - expected_time_ns : 0);
+}
 
 }  // namespace
+
+Duration compute_queued_renewal_interval(Duration queue_delay) {
+  return std::min(kLockRenewalPeriod + kQueuePassCount * queue_delay, kMaxRenewalInterval);
+}
 
 OverloadDetector::OverloadDetector(const LeaderContext& context)
     : context_(context),
       queue_({.max_timely_delay = 150ms, .min_duration = 300ms, .retention = 30s}),
       overload_({.max_timely_delay = 1s, .min_duration = 2s, .retention = 15s}) {}
 
-void OverloadDetector::record_request(ConnectionId connection_id, const pb::SetRequest& request) {
-  if (!request.has_expected_arrival_time()) return;
+void OverloadDetector::record_request(const pb::SetRequest& request) {
   const pb::LeaderTime& expected_time = request.expected_arrival_time();
+  const std::uint64_t session_id =
+      request.has_retry_id() ? request.retry_id().session_id() : request.opener_session_id();
+  if (expected_time.leader_id() == 0 || session_id == 0) return;
   const pb::LeaderTime time = context_.deadlines.get_time();
-  if (expected_time.leader_id() != time.leader_id()) return;
-  const Duration delay(time.time_ns() - std::clamp<std::int64_t>(expected_time.time_ns(), 0, time.time_ns()));
+  // A new leader's first reply to the sender can be behind the queue, so only the wall time relates them.
+  const Duration delay =
+      expected_time.leader_id() == time.leader_id()
+          ? compute_delay(expected_time.time_ns(), time.time_ns())
+          : std::min(compute_delay(expected_time.agreed_time(), context_.log.get_agreed_time_ns()),
+                     context_.loop.now() - start_time_);
   for (LatePeriod* period : {&queue_, &overload_})
-    period->record_request(connection_id, delay, MonotonicTime(Duration(time.time_ns())));
+    period->record_request(session_id, delay, MonotonicTime(Duration(time.time_ns())));
   max_delay_ = std::max(max_delay_, delay);
   last_expected_time_ = context_.loop.now() - delay;
 }
@@ -31,7 +51,12 @@ Duration OverloadDetector::take_max_delay() {
   return is_overloaded() ? max_delay : Duration::zero();
 }
 
-void OverloadDetector::LatePeriod::record_request(ConnectionId connection_id, Duration delay,
+Duration OverloadDetector::get_max_live_silence() const {
+  const Duration delay = std::max(overload_.get_peak_delay(), context_.loop.now() - last_expected_time_);
+  return is_overloaded() ? compute_queued_renewal_interval(delay) : Duration::zero();
+}
+
+void OverloadDetector::LatePeriod::record_request(std::uint64_t session_id, Duration delay,
                                                   MonotonicTime now) {
   if (delay <= limits_.max_timely_delay) {
     score_ = std::max(score_ - 1, 0);
@@ -39,13 +64,15 @@ void OverloadDetector::LatePeriod::record_request(ConnectionId connection_id, Du
   }
   if (has_ended(now)) {
     score_ = 0;
+    peak_delay_ = {};
     start_time_ = now;
-    first_connection_id_ = connection_id;
-    has_other_connection_ = false;
+    first_session_id_ = session_id;
+    has_other_session_ = false;
   }
   score_ = std::min(score_ + 1, kMaxScore);
+  peak_delay_ = std::max(peak_delay_, delay);
   last_late_time_ = now;
-  has_other_connection_ |= connection_id != first_connection_id_;
+  has_other_session_ |= session_id != first_session_id_;
 }
 
 bool OverloadDetector::LatePeriod::has_ended(MonotonicTime now) const {
@@ -53,7 +80,7 @@ bool OverloadDetector::LatePeriod::has_ended(MonotonicTime now) const {
 }
 
 bool OverloadDetector::LatePeriod::is_confirmed(MonotonicTime now) const {
-  return !has_ended(now) && has_other_connection_ && last_late_time_ - start_time_ >= limits_.min_duration;
+  return !has_ended(now) && has_other_session_ && last_late_time_ - start_time_ >= limits_.min_duration;
 }
 
 }  // namespace shoal

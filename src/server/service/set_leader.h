@@ -73,6 +73,7 @@ class SetLeader {
   FileUseLog file_uses;
   LeaseLog lease_log{context};
   WatchTable watches;
+  OverloadDetector overload{context};
   WriteLeaseRecaller write_leases;
   LeaseManager leases;
   LeaseProxy proxy;
@@ -80,7 +81,6 @@ class SetLeader {
   ShortLeaseManager short_leases;
   MoveAnnouncer move_announcer;
   GarbageCollector garbage_collector;
-  OverloadDetector overload{context};
   LockExpirer lock_expirer{context, overload};
   OpenWriteDeadlines open_writes{context};
   PendingAppends pending_appends{context};
