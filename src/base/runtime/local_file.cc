@@ -62,9 +62,13 @@ Status LocalFile::truncate(std::uint64_t size) {
 }
 
 Status LocalFile::allocate(std::uint64_t size) {
-  if (size == 0) return {};
-  return check_result("allocate",
-                      TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(), 0, 0, static_cast<off_t>(size))));
+  struct stat status{};
+  SHOAL_TRY(check_result("stat", ::fstat(descriptor_.get(), &status)));
+  // XFS needs free space for the whole range, even for the part that the file has already.
+  const off_t offset = status.st_blocks * S_BLKSIZE >= status.st_size ? status.st_size : 0;
+  const off_t length = static_cast<off_t>(size) - offset;
+  if (length <= 0) return {};
+  return check_result("allocate", TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(), 0, offset, length)));
 }
 
 Status LocalFile::punch_hole(std::uint64_t offset, std::uint64_t length) {

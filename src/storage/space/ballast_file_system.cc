@@ -3,6 +3,8 @@
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
 
+#include <algorithm>
+#include <optional>
 #include <thread>
 
 #include "base/common/units.h"
@@ -16,21 +18,42 @@ namespace fs = std::filesystem;
 
 // Another program can take the space of one release before the write does, so releases are small.
 constexpr std::size_t kStepBytes = 16 * kKiB;
+constexpr std::size_t kMaxStepBytes = 128 * kKiB;
 // That program would also take a release that follows at once.
 constexpr Duration kReleaseRetryDelay = 25ms;
 
+std::uint64_t measure_free_bytes(const fs::path& path) {
+  std::error_code error;
+  const fs::space_info space = fs::space(path, error);
+  return error ? 0 : space.available;
+}
+
 // Like write_with_emergency_space, for the database file at `path`.
+// XFS reserves far more space for a call than the call takes, such as 176 KiB to create a file. So the free
+// space is doubled while no other program takes it, and the surplus returns to the ballast.
 rocksdb::IOStatus write_database_file(const fs::path& path, absl::FunctionRef<rocksdb::IOStatus()> write) {
-  for (Duration delay{};; delay = kReleaseRetryDelay) {
-    rocksdb::IOStatus status = write();
-    if (!status.IsNoSpace()) return status;
-    const fs::path ballast_path = get_ballast_path(path.parent_path());
-    FileDescriptor descriptor(::open(ballast_path.c_str(), O_WRONLY | O_CLOEXEC));
-    if (!descriptor) return status;
-    std::this_thread::sleep_for(delay);
-    LocalFile ballast(std::move(descriptor), ballast_path);
-    if (!release_emergency_space(ballast, kStepBytes)) return status;
+  rocksdb::IOStatus status = write();
+  if (!status.IsNoSpace()) return status;
+  const fs::path ballast_path = get_ballast_path(path.parent_path());
+  FileDescriptor descriptor(::open(ballast_path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!descriptor) return status;
+  LocalFile ballast(std::move(descriptor), ballast_path);
+  std::uint64_t released_bytes = 0;
+  std::optional<std::uint64_t> previous_free_bytes;
+  while (status.IsNoSpace()) {
+    std::uint64_t free_bytes = measure_free_bytes(ballast_path);
+    if (previous_free_bytes >= free_bytes) {
+      std::this_thread::sleep_for(kReleaseRetryDelay);
+      free_bytes = measure_free_bytes(ballast_path);
+    }
+    previous_free_bytes = free_bytes;
+    const std::uint64_t step_bytes = std::clamp<std::uint64_t>(free_bytes, kStepBytes, kMaxStepBytes);
+    if (!release_emergency_space(ballast, step_bytes)) break;
+    released_bytes += step_bytes;
+    status = write();
   }
+  restore_emergency_space(ballast, released_bytes);
+  return status;
 }
 
 class BallastWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {

@@ -45,8 +45,7 @@ Result<std::uint64_t> measure_ballast(Disk& disk, const char* path) {
 
 Status grow_ballast(Disk& disk, const char* path, std::uint64_t size) {
   SHOAL_ASSIGN(const std::shared_ptr<File> file, disk.open_file(path, {.create = true}));
-  SHOAL_ASSIGN(const std::uint64_t current_size, file->get_size());
-  return current_size < size ? file->allocate(size) : Status();
+  return extend_ballast(*file, size);
 }
 
 // Returns how much the ballast grows until segments take `segment_bytes`, or 0 while it is deleted.
