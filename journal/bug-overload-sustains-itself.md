@@ -31,6 +31,7 @@ A queue looks like silence, and each reaction to silence added to the queue. [Th
 - Those changes then seemed to suffice, but only because the leader handed over to a member with an empty queue. Without the handover, 3 of 5 seeds failed again. A count of the fallbacks showed that over 90% followed a proxy's refusal after its own timeout of 10 s.
 - The first detector allowed for the clock rate error of leases, 20% of the time since the client's last reply. That hides a queue's first second, in which the handover happens.
 - Slowing the count of a holder's silence was not enough: 21 of 40 locks expired in 1 of 4 runs. The queue can empty for a moment and form again, and the seconds before each confirmation count in full. The timeout is therefore also doubled during an overload.
+- Seeds 5 and 6 of that scenario later collapsed again. Almost all their reads at the owner followed the limit on the wait for a proxy, a sixteenth of the request timeout, which was meant for a dead owner. It now applies only while the owner is silent, and those reads fell from 11 to under 0.1 for each client in 10 s.
 - With 64 clients, only 1 of 3 seeds collapsed before the fixes. The scenario keeps 160, at about 16 s of CPU a seed.
 
 ## Costs and limits

@@ -77,7 +77,7 @@ A client's load on a set falls while that set answers late, so the set recovers 
 | A call to a leader, without bulk content | One attempt, [until a later call is answered](wire-protocol.md) | Its timeout doubles from 3 to 30 s |
 | A probe | One for each member, and its repetitions. None to a leader whose round trip is known to be 0.5 s or more | 2 to 8 s while one is unanswered, and at most 3 s once the set has been silent for 10 s, for the rounds of a search and its layout requests too. Long polls report a new leader meanwhile |
 | The renewal of expired watches | 128 single files for each set, and batches of 1,024 in sequence | 2 to 16 s from the second answer that takes over 0.95 s, except under a write lease |
-| A shared read at the owner | None while the proxy is reachable, for 8 round trips of a slow owner, or a sixteenth of `request_timeout` | One ping in 5 round trips measures a slow owner. The proxy repeats its own request for 20 s |
+| A shared read at the owner | None while the proxy is reachable, for 8 round trips of a slow owner, or until the owner has been silent for a sixteenth of `request_timeout` | One ping in 5 round trips measures a slow owner. The proxy repeats its own request for 20 s |
 | A direct renewal beside a relayed one | None for 2 s, if the set's last direct answer took 0.3 s | |
 
 A client's request states when it should arrive, on the leader's clock, and for a successor in the set's wall time. If most requests of several sessions are 150 ms late for 0.3 s, the leader has a *queue*, and does not hand over as `unreachable` unless no byte of a client has arrived for 2 s.

@@ -95,8 +95,13 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
     };
     TaskScope timeout;
     timeout.spawn(notify_when_overdue());
-    const MonotonicTime deadline = loop.now() + router_.get_request_timeout() / kOwnerWaitDivisor;
-    while (!proxy_reply && !is_overdue && loop.now() < deadline && !router_.is_unreachable(proxy_id))
+    const Duration max_silence = router_.get_request_timeout() / kOwnerWaitDivisor;
+    const MonotonicTime deadline = loop.now() + max_silence;
+    const auto is_owner_silent = [&] {
+      return loop.now() >= deadline &&
+             std::ranges::count(router_.list_answering_sets(max_silence), router_.find_owner(slot)) == 0;
+    };
+    while (!proxy_reply && !is_overdue && !is_owner_silent() && !router_.is_unreachable(proxy_id))
       co_await replied.wait_for(kFallbackDelay);
   }
   if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
