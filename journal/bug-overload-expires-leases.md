@@ -4,7 +4,7 @@
 
 | Test in `stress/` | How it showed | Cause | Fix |
 |---|---|---|---|
-| `overload-frees-open-files` | A queue of 48 s freed 18 to 36 of 40 open unlinked files | Only `LockExpirer` used `OverloadDetector` | No such file is freed during an overload, nor afterwards for 34 s or the silence that it explains |
+| `overload-frees-open-files` | A queue of 48 s freed 18 to 36 of 40 open unlinked files | Only `LockExpirer` used `OverloadDetector` | No such file is freed during an overload, nor for 34 s afterwards |
 | `overload-fences-live-mapping` | A mount lost its stores, and another's loads failed | The same | No holder is fenced for a silence that the queue explains |
 | `overload-revokes-write-lease` | `fsync` gave `EIO` for a lost buffered write | The same | Likewise |
 | `failover-in-overload-expires-locks` | All 40 clients lost their locks | A new leader ignored arrival times on its predecessor's clock, and clients learn the new clock from a reply behind the queue | Requests also state that time in the set's wall time |
@@ -13,6 +13,7 @@ A queue explains a silence of up to 3 s and four times its longest delay, at mos
 A delay that is measured in wall time counts as at most the age of the term, which bounds the effect of a wrong clock.
 
 **What failed.** The first fix excused a silence only while the leader was overloaded, and 1 of 6 runs still lost stores. The likely cause: while all clients reconnect, the queue holds only handshakes, and the detector sees no request. So a holder keeps the longest limit of its silence.
+That limit was also tried for unlinked files, but `queued-renewal` showed that it keeps their space for minutes after a burst. They survive 49 s without a late request.
 
 **Wrong guesses.** The first four versions of `overload-revokes-write-lease` passed without the fix. In one, no write lease was held.
 The others used publishes, which need several round trips, so the holder's write could overtake most of the burst.
@@ -20,5 +21,5 @@ The others used publishes, which need several round trips, so the holder's write
 **Limit.** A leader can still hand over as `unreachable` in the first 2 s of a queue, before a late request has arrived. That repeats the burst.
 In 1 of 6 runs of `overload-frees-open-files`, 13 clients kept their files but lost their locks. Its cause was not traced.
 
-**Costs.** On an overloaded set, a dead client's mapped pages and buffered files block others for longer. The space of files that were open when they were unlinked can stay in use for 34 s to 4 minutes after the overload.
+**Costs.** On an overloaded set, a dead client's mapped pages and buffered files block others for longer. The space of files that were open when they were unlinked can stay in use until 34 s after the overload.
 A client's request without bulk content has 9 more bytes.
