@@ -1,17 +1,19 @@
-# `refused-s3-upload-deletes-protected-file`, `interrupted-s3-upload-deletes-object` and K20 (open)
+# `refused-s3-upload-deletes-protected-file` (open)
 
-The first was found by a model that tested release 0.4.0 independently: an S3 upload to a file with the mode 0444 fails, and the file no longer exists. In the second, an
-upload whose client is killed destroys the key's earlier object.
+Found by a model that tested release 0.4.0 independently: an S3 upload to a file with the mode 0444 fails, and the file no longer exists. An upload with a wrong `Content-MD5` has the same
+result, and from reading so has an exceeded quota. [An interrupted client](bug-interrupted-s3-upload-deletes-object.md) no longer has.
 
 **Cause.** In rclone 1.73, `PutObject` (cmd/serve/s3/backend.go) writes to the key itself, and calls `Remove` on it after any error of the copy or the close, also if it
-never opened the file. No option guards that call. `DeleteObject` makes the same call, so permissions that refuse one refuse both.
+never opened the file. No option guards that call.
 
 | Attempt | Result |
 |---|---|
 | `--immutable` on the server | The protected file is still deleted |
-| `--vfs-cache-mode writes --vfs-write-back 0s`, which saves through a temporary name at the close | The first script passes, but only because the protected file is replaced. An interrupted upload still destroys the earlier object. Not adopted |
+| `--vfs-cache-mode writes --vfs-write-back 0s`, which saves through a temporary name at the close | The script passes, but only because the protected file is replaced. From reading, a failed save still removes the key, and each overwrite would need quota for both versions |
+| rclone's SFTP backend | The protected file is still deleted |
+| The same with `sftp-server -P remove`, so that the process for uploads cannot remove files; nginx would send deletions to another | The protected file survives. But an upload with a wrong `Content-MD5` then leaves its corrupt content under the key, where readers cannot detect it |
+| Debian's rclone 1.75.2, whose upstream source has the fix | Debian's build has no `serve s3`. The newest build available for testing that has it is conda-forge's 1.73.3 |
+| Another gateway | Neither Debian nor conda-forge has versitygw or S3Proxy |
 
-**Next step.** In the source of rclone 1.76, `PutObject` writes to a temporary name and renames it. The newest build available for testing was 1.73.3. Once 1.76 can be
-tested, require it and delete the markers. `Gateway.start_partial_upload` must then wait for the temporary name.
-
-Both scripts are expected to fail.
+**Next step.** In the source of rclone 1.75.2, `PutObject` writes to a temporary name and renames it. Once such a build can be tested, require it and delete the marker.
+`Gateway.start_partial_upload` must then wait for the temporary name.

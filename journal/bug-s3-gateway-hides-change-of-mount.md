@@ -1,4 +1,4 @@
-# `s3-gateway-hides-change-of-mount`
+# `s3-gateway-hides-change-of-mount` and `s3-gateway-reports-time-of-upload`
 
 Found by a model that tested release 0.4.0 independently. After a mount rewrote an uploaded object without changing its size, `rclone copy` from the gateway exited with 0
 and kept the old content.
@@ -12,6 +12,8 @@ time unconditionally, so no option of the server helps.
 
 **Cost.** The client reads each local file whose size matches. The setting applies to the whole command that uses the remote.
 
-**Still open: `s3-gateway-reports-time-of-upload`.** The reported time is still wrong, and misleads other clients that compare it. In the source of rclone 1.76, `getMeta`
-drops the headers once the file's size or time differs. The newest build available for testing was 1.73.3. A proxy that sends reads to a second gateway process would also
-avoid the stored headers, but would hide all user metadata; it was not tried.
+**Fix, for every client.** The reported time stayed wrong, which `s3-gateway-reports-time-of-upload` shows. nginx now sends each read first to a
+[second rclone process](bug-s3-listing-omits-unreadable-directory.md), which has seen no upload, and replaces the stored time with that reply's `Last-Modified`.
+Serving reads from the second process alone was rejected, because it would hide all user metadata.
+
+**Costs.** Times have whole seconds, as they had after a restart of the gateway. `Last-Modified` of an upload with `X-Amz-Meta-Mtime` is that time, not the upload's.

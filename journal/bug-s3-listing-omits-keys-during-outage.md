@@ -14,6 +14,5 @@ waiting sync succeeded and deleted nothing. With the mount killed instead, it fa
 **Tests.** The script takes the mount's timeout from the page. It now ends the client after its timeout of 120 s, because rclone's repetitions would outlast the harness's
 limit for a command.
 
-**Still open: `s3-listing-omits-unreadable-directory`.** `Fs.List` also returns an empty listing for a directory that it may not open, whatever the options. Giving the
-gateway `CAP_DAC_READ_SEARCH` would publish private files. Serving through another backend, such as SFTP, was not tried. From reading, `Fs.List` treats a failed `stat` of
-the directory itself as its absence, so the death of the mount during a recursive listing can omit keys too.
+**Still open.** From reading, `Fs.List` treats a failed `stat` of the directory itself as its absence, so the death of the mount during a recursive listing can omit keys.
+[Unreadable directories](bug-s3-listing-omits-unreadable-directory.md) have their own entry.

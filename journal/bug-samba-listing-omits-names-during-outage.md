@@ -19,4 +19,6 @@ otherwise outlast the harness's limit for a command.
 
 **Still open: `samba-listing-omits-names-after-mount-dies`.** Found by the model that made this fix. If the mount is killed while the listing waits, the same function
 skips every remaining name, and Samba answers `NT_STATUS_NO_SUCH_FILE`. An eviction should do the same (from reading). Stopping Samba when the mount exits would only race
-with the reply. A fix needs a change to Samba or a VFS module; neither was tried.
+with the reply. The script gives the same answer with the module `dirsort`, which reads all names when the directory is opened, and with `smbd async dosmode`
+and without the `stat` cache. The source of Samba 4.25.4 skips such entries too. A VFS module cannot return the error either, because that function discards it. A fix needs a
+change to Samba, or a module of our own that ends the `smbd` process; neither was tried.

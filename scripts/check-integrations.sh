@@ -1,5 +1,5 @@
 #!/bin/bash
-# Tests the documented configurations of Samba and rclone, and the alert rules with Prometheus.
+# Tests the documented configurations of Samba, rclone and nginx, and the alert rules with Prometheus.
 # Usage: scripts/check-integrations.sh [CHECK...]. The checks are samba, s3 and alerts, and the default is all.
 # It extracts those programs into build/integrations, because their Debian packages would start system services.
 # Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
@@ -35,8 +35,11 @@ for check; do
     s3)
       test_names=(s3-loses-upload s3-listing-omits-keys-during-outage s3-gateway-hides-change-of-mount
         s3-gateway-reports-time-of-upload s3-listing-omits-unreadable-directory
+        s3-listing-omits-unreadable-directory.unsearchable
         refused-s3-upload-deletes-protected-file interrupted-s3-upload-deletes-object)
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
+      install_packages s3-gateway
+      extract_package nginx
       ;;
     alerts)
       test_names=(alerts-miss-faults)

@@ -25,6 +25,7 @@ from harness.processes import USER_ID
 LARGE_CONTENT = make_content("large", 48 * MIB + 1)
 UPLOAD_PATH, DOWNLOAD_PATH = TEST_DIRECTORY + "/upload", TEST_DIRECTORY + "/download"
 RCLONE, RCLONE_CONFIG_PATH = TEST_DIRECTORY + "/rclone", TEST_DIRECTORY + "/rclone.conf"
+NGINX_DIRECTORY = "/var/lib/nginx"
 # The environment could name a proxy or other credentials, and a retry would hide a failure.
 S3_CLIENT_COMMAND = ["env", "-i", RCLONE, "--config", RCLONE_CONFIG_PATH, "--retries=1", "--low-level-retries=1"]
 SMB_CLIENT_COMMAND = ["smbclient", "//gateway/runs", "--user=ann%password", "--timeout=120", "--command"]
@@ -55,9 +56,13 @@ def prepare_host(directory, served_path):
     run_command("mount", "--mkdir", "--bind", directory, served_path)
 
 
+def wait_for_port(port):
+    require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
+
+
 def start_server(command, port, **options):
     subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
-    require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
+    wait_for_port(port)
 
 
 def start_samba(share_directory):
@@ -71,6 +76,16 @@ def start_samba(share_directory):
     start_server(["smbd", "--foreground", "--debug-stdout"], 445)
 
 
+def start_nginx():
+    """Gives nginx a file system of its own at NGINX_DIRECTORY, where it buffers uploads."""
+    require(shutil.which("nginx"), "nginx is not in PATH")
+    for path in os.path.dirname(NGINX_DIRECTORY), NGINX_DIRECTORY:
+        run_command("mount", "--mkdir", "-t", "tmpfs", "-o", "mode=755", "tmpfs", path)
+    config = "daemon off; pid nginx.pid; events {} http { access_log off; " + read_documented_block("map ") + "}"
+    write_file(config_path := NGINX_DIRECTORY + "/nginx.conf", config.encode())
+    start_server(["nginx", "-e", "stderr", "-p", NGINX_DIRECTORY, "-c", config_path], 9000)
+
+
 def start_s3_gateway(bucket_parent):
     # The user may lack access to the build directory.
     shutil.copy(require(shutil.which("rclone"), "rclone is not in PATH"), RCLONE)
@@ -78,7 +93,9 @@ def start_s3_gateway(bucket_parent):
     write_file(RCLONE_CONFIG_PATH, read_documented_block("[shoal]").encode())
     command = ["sh", "-c", read_documented_block("export RCLONE_AUTH_KEY")]
     environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent")
-    start_server(command, 9000, user=USER_ID, group=USER_ID, env=environment)
+    start_server(command, 9001, user=USER_ID, group=USER_ID, env=environment)
+    wait_for_port(9002)
+    start_nginx()
 
 
 def run_s3_client(*arguments, check=True):

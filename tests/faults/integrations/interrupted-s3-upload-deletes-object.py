@@ -1,19 +1,22 @@
 """An S3 upload that is interrupted must leave the key's earlier object, as S3 does.
 
-Trigger: a client that overwrites a key is killed once the volume has part of the new content. With --control, the
+Trigger: a client that overwrites a key is killed once the gateway has part of the new content. With --control, the
 client uploads to another key.
 """
 # Properties: seconds=15
 import os
 import pathlib
+import shutil
 import subprocess
 
-from gateway import S3_CLIENT_COMMAND, mount_gateway_volume, start_s3_gateway
+from gateway import NGINX_DIRECTORY, S3_CLIENT_COMMAND, mount_gateway_volume, start_s3_gateway
 from harness import IS_CONTROL, MIB, LocalCluster, make_content, read_file, require_within, run_test, write_file
 from harness.processes import USER_ID
 
 
 def has_partial_upload(bucket):
+    if shutil.disk_usage(NGINX_DIRECTORY).used >= MIB:
+        return True
     try:
         return any(path.stat().st_size >= MIB for path in pathlib.Path(bucket).iterdir())
     except FileNotFoundError:

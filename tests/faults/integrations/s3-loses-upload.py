@@ -27,7 +27,8 @@ class S3Gateway(Gateway):
         run_s3_client("deletefile", BUCKET + name)
 
     def make_stream_command(self, name, size):
-        return [*S3_CLIENT_COMMAND, "rcat", f"--size={size}", BUCKET + name]
+        # Bypasses nginx, so that the leader dies while rclone writes the file.
+        return [*S3_CLIENT_COMMAND, "--s3-endpoint=http://127.0.0.1:9001", "rcat", f"--size={size}", BUCKET + name]
 
 
 run_test(lambda: S3Gateway().check_operations())
