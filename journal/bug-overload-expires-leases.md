@@ -14,6 +14,8 @@ A delay that is measured in wall time counts as at most the age of the term, whi
 
 **What failed.** The first fix excused a silence only while the leader was overloaded, and 1 of 6 runs still lost stores. The likely cause: while all clients reconnect, the queue holds only handshakes, and the detector sees no request. So a holder keeps the longest limit of its silence.
 That limit was also tried for unlinked files, but `queued-renewal` showed that it keeps their space for minutes after a burst. They survive 49 s without a late request.
+`overload-revokes-write-lease` then still failed in 2 of 10 runs. The overloaded leader handed over, and its successor continued the logged silence before it had detected the queue.
+A silence that an overload explains is therefore logged as 0, for page leases too.
 
 **Wrong guesses.** The first four versions of `overload-revokes-write-lease` passed without the fix. In one, no write lease was held.
 The others used publishes, which need several round trips, so the holder's write could overtake most of the burst.

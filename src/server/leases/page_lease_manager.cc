@@ -42,7 +42,7 @@ Task<> PageLeaseManager::count_missed_renewals() {
       holder.max_live_silence = std::max(holder.max_live_silence, overload_.get_max_live_silence());
       const Duration silence =
           (holder.missed_renewal_count + holder.excused_renewal_count) * kPageRenewalPeriod;
-      // It stays below the limit at which the holder is fenced, here or by a successor.
+      // It stays below the limit at which the holder is fenced.
       const bool is_excused =
           holder.missed_renewal_count == kMaxInheritedRenewalCount && silence < holder.max_live_silence;
       if (!renewing_ids_.contains(lease_id))
@@ -144,7 +144,9 @@ bool PageLeaseManager::recall_conflicts(pb::ChangePageLease& request, RecalledVe
     if (holder.awaited_pages.empty()) holder.awaited_pages = pages;
     pb::PageLease& silent_lease = *request.add_silent_leases();
     silent_lease.set_lease_id(lease.lease_id());
-    silent_lease.set_missed_renewal_count(holder.missed_renewal_count);
+    // A successor would continue the count before it has found the overload.
+    if (holder.max_live_silence <= kMaxMissedPageRenewalCount * kPageRenewalPeriod)
+      silent_lease.set_missed_renewal_count(holder.missed_renewal_count);
     if (holder.connection_id == 0 ||
         std::exchange(recalled[lease.lease_id()], lease.version()) == lease.version()) {
       continue;

@@ -114,6 +114,8 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
       const Duration silence = measure_silence(*record);
       const MonotonicTime renewal_time = watches_.get_renewal_time(holder_id);
       recall.max_live_silence = std::max(recall.max_live_silence, overload_.get_max_live_silence());
+      // A successor would compare a logged silence with kWriteLeaseTimeout before it has found the overload.
+      const Duration logged_silence = recall.max_live_silence > kWriteLeaseTimeout ? 0s : silence;
       // A logged silence precedes the takeover, after which a holder gets one term to find this leader.
       const bool is_silent =
           (silence >= kMinRecallDuration && now >= renewal_time + kWriteLeaseTimeout) ||
@@ -125,9 +127,9 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
           context_.state.evicted_clients.get_ids().contains(holder_id)) {
         const pb::LeaseRelease revocation = make_revocation(*record);
         log_.start_releases({&revocation, 1}, Urgency::kImmediate);
-      } else if (std::chrono::abs(silence - record->silence_ms() * 1ms) >= kSilenceLogPeriod &&
+      } else if (std::chrono::abs(logged_silence - record->silence_ms() * 1ms) >= kSilenceLogPeriod &&
                  !std::exchange(recall.is_logging_silence, true)) {
-        tasks_.spawn(log_silence(*record, silence));
+        tasks_.spawn(log_silence(*record, logged_silence));
       }
     }
     co_await context_.command_applied.wait_for(push_time - now);
