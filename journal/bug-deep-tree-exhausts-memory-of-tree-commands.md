@@ -5,3 +5,5 @@ Found by a model that tested release 0.4.0 independently: `deep-tree-exhausts-me
 **Cause.** Each open level kept about three copies of its whole path.
 
 **Fix.** A `TreePath` has one name and a pointer to its parent's, and is joined only for output. The walk, `find`, `du`, `snapshot diff` and a copy to the host use it.
+
+Its test ends the first `shoal rm` at the deepest entry, since the [locks of the whole chain](bug-rm-cannot-remove-deep-tree.md) take minutes.

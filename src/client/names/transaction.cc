@@ -16,6 +16,13 @@ bool needs_new_plan(ErrorCode code) {
          code == ErrorCode::kNeedsTransaction;
 }
 
+std::vector<Slot> remove_duplicates(std::vector<Slot> slots) {
+  std::ranges::sort(slots);
+  const auto duplicates = std::ranges::unique(slots);
+  slots.erase(duplicates.begin(), duplicates.end());
+  return slots;
+}
+
 }  // namespace
 
 Transaction::Transaction(Session& session, MonotonicTime call_start_time, Timestamp priority,
@@ -153,7 +160,8 @@ Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes>
   for (pb::Step& step : steps) *execute.add_steps() = std::move(step);
   if (!participant_slots_.empty()) {
     *execute.mutable_transaction() = identity_;
-    execute.mutable_participant_slots()->Add(participant_slots_.begin(), participant_slots_.end());
+    const std::vector<Slot> slots = remove_duplicates(participant_slots_);
+    execute.mutable_participant_slots()->Add(slots.begin(), slots.end());
   }
   outcome_ = co_await send_mutation(slot, std::move(request), std::move(payloads));
   const Status status = to_status(outcome_);
@@ -174,10 +182,7 @@ Task<Status> Transaction::finish(Status status) {
     const SetReply reply = co_await session_.router.call_slot(identity_.decision_slot(), std::move(request));
     if (!reply.get_status()) status = reply.get_status();
   }
-  std::ranges::sort(participant_slots_);
-  const auto duplicates = std::ranges::unique(participant_slots_);
-  participant_slots_.erase(duplicates.begin(), duplicates.end());
-  for (const Slot slot : participant_slots_) {
+  for (const Slot slot : remove_duplicates(participant_slots_)) {
     pb::SetRequest request;
     *request.mutable_resolve()->add_resolutions() = make_resolution(
         get_transaction_id(identity_), slot, phase_ == Phase::kCommitted, outcome_.decision().timestamp());

@@ -122,7 +122,7 @@ Status validate_steps(const pb::SetRequest& request, const ValidationContext& co
   SHOAL_TRY(validate_transaction(*transaction));
   SHOAL_TRY(validate_timestamp(transaction->started_at(), context));
   const auto& participant_slots = request.execute().participant_slots();
-  SHOAL_TRY(validate_limit("participant_count", participant_slots.size(), kMaxBatchItemCount));
+  SHOAL_TRY(validate_limit("participant_count", participant_slots.size(), kSlotCount));
   for (const Slot slot : participant_slots)
     SHOAL_TRY(validate_limit("participant_slot", slot, kSlotCount - 1));
   SHOAL_TRY(require(

@@ -55,11 +55,17 @@ Task<Status> DecisionCollector::send_resolutions(const Batch& batch) {
   const auto add_resolution = [](pb::SetRequest& request, const pb::Resolution& resolution) {
     *request.mutable_resolve()->add_resolutions() = resolution;
   };
-  SlotSet slots;
-  for (const auto& [slot, resolution] : batch.resolutions) slots.add(slot);
-  co_return co_await run_while_reachable(
-      context_.router, std::move(slots),
-      context_.router.call_item_owners(batch.resolutions, {}, add_resolution));
+  // One decision can have more participants than a request has items.
+  for (auto next = batch.resolutions.begin(); next != batch.resolutions.end();) {
+    std::multimap<Slot, pb::Resolution> resolutions;
+    SlotSet slots;
+    for (; next != batch.resolutions.end() && resolutions.size() < kBatchSize; ++next)
+      slots.add(resolutions.insert(*next)->first);
+    SHOAL_CO_TRY(
+        co_await run_while_reachable(context_.router, std::move(slots),
+                                     context_.router.call_item_owners(resolutions, {}, add_resolution)));
+  }
+  co_return {};
 }
 
 }  // namespace shoal

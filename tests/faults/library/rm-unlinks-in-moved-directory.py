@@ -1,7 +1,7 @@
 """A directory leaves a tree while `shoal rm -r` waits in the unlink of one of its files. That file must stay.
 
 The file's inode is on a set that is paused. With --control the directory leaves before the command starts.
-With --deep, the file is 70 levels below it, so the removal reads that ancestor and does not lock it.
+With --deep, the file is 70 levels below it.
 """
 # Properties: seconds=10 timeout=170 variant=deep
 import os
