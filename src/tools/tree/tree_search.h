@@ -10,6 +10,8 @@ namespace shoal::tree {
 struct FileSearch {
   pb::InodeFilter filter;
   std::optional<std::string> name_pattern;  // As in fnmatch.
+  // If set, it must succeed for an inode before `filter` is applied to that.
+  std::function<Task<Status>(std::vector<InodeId>)> check_clocks;
   // Gets each match, or in a purge each removed file.
   std::function<void(std::string_view path, const Attributes& file)> report_file;
   // Follows some calls of report_file. The walk waits for it.

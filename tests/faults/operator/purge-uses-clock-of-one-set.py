@@ -3,11 +3,13 @@
 Trigger: the clocks of two members of the set that holds PATH jump ahead by 40 days. The files on the other sets were
 written seconds ago, and have the right times.
 
-With --control, only one clock jumps.
+With --outage, those sets are down when the command starts. With --control, only one clock jumps.
 """
-# Properties: seconds=25
+# Properties: seconds=25 variant=outage
 import os
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, require, run_shoal, run_test, write_file
 from harness.processes import make_faketime_prefix
@@ -24,6 +26,17 @@ def get_prefix(node):
     return make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1")
 
 
+def purge_across_outage(cluster, available_set_id, criteria):
+    names = [name for set_id in {1, 2, 3} - {available_set_id} for name in cluster.list_members(set_id)]
+    cluster.stop_nodes(*names)
+    arguments = "find", "--config", cluster.client_config, "shoal:/", *criteria, "--delete"
+    purge = ThreadPoolExecutor(1).submit(run_shoal, *arguments, check=False)
+    time.sleep(4)
+    for name in names:
+        cluster[name].start()
+    return purge.result().returncode
+
+
 def check_promise():
     cluster = Cluster()
     cluster.create_volume(9, get_prefix=get_prefix)
@@ -38,7 +51,10 @@ def check_promise():
         set_clock_offset(name, 40 * 86400)
     time.sleep(5)
     criteria = "--older-than", "30d", "--not-accessed-for", "30d"
-    exit_code = run_shoal("find", mount_point + "/scratch", *criteria, "--delete", check=False).returncode
+    if "--outage" in sys.argv:
+        exit_code = purge_across_outage(cluster, wrong_set_id, criteria)
+    else:
+        exit_code = run_shoal("find", mount_point + "/scratch", *criteria, "--delete", check=False).returncode
     if removed_count := sum(not os.path.exists(mount_point + path) for path in paths):
         return f"the purge removed {removed_count} of {len(paths)} new files on sets with right clocks; {exit_code=}"
 

@@ -1,6 +1,7 @@
 #include "base/common/escape.h"
 #include "base/common/saturation.h"
 #include "tools/cli/commands.h"
+#include "tools/cli/find/age_reference.h"
 #include "tools/cli/find/file_histograms.h"
 #include "tools/cli/find/find_criteria.h"
 #include "tools/cli/tree/list_writer.h"
@@ -28,29 +29,6 @@ Json describe_file(std::string_view path, const Attributes& file) {
           {"modification_time",
            std::chrono::floor<std::chrono::seconds>(Duration(file.modification_time)).count()},
           {"access_time", std::chrono::floor<std::chrono::seconds>(Duration(file.access_time)).count()}};
-}
-
-// Returns the earliest wall time of the sets. Each set dates its own files, so no one time gives their ages
-// if the clocks differ.
-Task<Result<Duration>> fetch_common_time(Router& router) {
-  constexpr Duration kMaxClockDifference = 1min;
-  pb::SetRequest request;
-  request.mutable_ping();
-  const MonotonicTime start_time = router.get_loop().now();
-  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
-                  co_await router.call_owners(kAllSlots, std::move(request)));
-  const auto get_time = [](const SetReply& reply) {
-    return Duration(reply.response.leader_time().agreed_time());
-  };
-  const auto [earliest, latest] = std::ranges::minmax_element(replies, {}, get_time);
-  const Duration difference = get_time(*latest) - get_time(*earliest);
-  if (difference <= kMaxClockDifference + (router.get_loop().now() - start_time))
-    co_return get_time(*earliest);
-  co_return make_error(
-      ErrorCode::kNotPermitted,
-      "the ages of files are unknown, since the clocks of set {} are {} ahead of those of set "
-      "{}; `shoal status` names the servers to correct",
-      latest->set_id, format_rounded_duration(difference), earliest->set_id);
 }
 
 class FindCommand {
@@ -100,13 +78,17 @@ class FindCommand {
   // The servers' clocks have set the file times, so a wrong clock of this host selects no other files.
   Task<Result<tree::FileSearch>> make_search(Router& router) {
     Duration now{};
+    decltype(tree::FileSearch::check_clocks) check_clocks;
     if (options_.criteria.has_age_limit() || options_.prints_histograms) {
-      SHOAL_CO_ASSIGN(now, co_await fetch_common_time(router));
+      SHOAL_CO_ASSIGN(age_reference_, co_await AgeReference::fetch_from_sets(router));
+      now = age_reference_->get_time();
+      check_clocks = std::bind_front(&AgeReference::check_clocks, &*age_reference_);
     }
     has_started_ = true;
     if (options_.prints_histograms) histograms_.emplace(now);
     co_return tree::FileSearch{.filter = options_.criteria.make_filter(now),
                                .name_pattern = options_.criteria.name_pattern,
+                               .check_clocks = std::move(check_clocks),
                                .report_file = std::bind_front(&FindCommand::report_file, this),
                                .flush_reports = [this] { return writer_.flush_items(); }};
   }
@@ -134,6 +116,7 @@ class FindCommand {
   TreeCommand command_{"find", options_};
   ListWriter writer_{command_.loop, get_list_format(options_.prints_json, options_.prints_nul), "files",
                      command_.progress};
+  std::optional<AgeReference> age_reference_;
   std::optional<FileHistograms> histograms_;
   bool has_started_ = false;
   std::uint64_t matched_file_count_ = 0;

@@ -1,0 +1,77 @@
+#include "tools/cli/find/age_reference.h"
+
+#include "routing/reachability.h"
+#include "tools/cli/output.h"
+
+namespace shoal {
+namespace {
+
+constexpr Duration kMaxClockDifference = 1min;
+
+}  // namespace
+
+Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router) {
+  AgeReference reference(router);
+  std::vector<ClockSample> samples;
+  const auto sample_owner = [&](SlotSet slots) -> Task<bool> {
+    const Status status = co_await run_while_reachable(router, slots, reference.fetch_samples(slots, samples),
+                                                       SetAccess::kRead);
+    if (status) reference.checked_slots_.add(slots);
+    co_return static_cast<bool>(status);
+  };
+  std::vector<Task<bool>> calls;
+  for (auto& [set_id, slots] : router.get_layout().get_slot_map().group_by_owner(kAllSlots))
+    calls.push_back(sample_owner(std::move(slots)));
+  co_await await_all(router.get_loop(), std::move(calls));
+  if (samples.empty()) {
+    SHOAL_CO_TRY(co_await reference.fetch_samples(kAllSlots, samples));
+    reference.checked_slots_ = kAllSlots;
+  }
+  reference.earliest_ = std::ranges::min(samples, {}, &ClockSample::wall_time);
+  for (const ClockSample& sample : samples) SHOAL_CO_TRY(check_lead(sample, reference.earliest_));
+  co_return std::move(reference);
+}
+
+Task<Status> AgeReference::check_clocks(std::vector<InodeId> inode_ids) {
+  SlotSet slots;
+  for (const InodeId inode_id : inode_ids) {
+    if (!checked_slots_.contains(get_slot(inode_id))) slots.add(get_slot(inode_id));
+  }
+  if (slots.empty()) co_return {};
+  std::vector<ClockSample> samples;
+  SHOAL_CO_TRY(co_await fetch_samples(slots, samples));
+  for (const ClockSample& sample : samples) {
+    SHOAL_CO_TRY(check_lead(sample, earliest_));
+    SHOAL_CO_TRY(check_lead(earliest_, sample));
+  }
+  // No file may count as older than the clock of its set makes it.
+  const Duration lag = get_time() - std::ranges::min(samples, {}, &ClockSample::wall_time).wall_time;
+  if (lag > 0s) co_await sleep_for(router_->get_loop(), lag);
+  auto slots_by_owner = router_->get_layout().get_slot_map().group_by_owner(kAllSlots);
+  for (const ClockSample& sample : samples) checked_slots_.add(slots_by_owner[sample.set_id]);
+  co_return {};
+}
+
+Task<Status> AgeReference::fetch_samples(SlotSet slots, std::vector<ClockSample>& samples) {
+  pb::SetRequest request;
+  request.mutable_ping();
+  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
+                  co_await router_->call_owners(std::move(slots), std::move(request)));
+  for (const SetReply& reply : replies) {
+    samples.push_back({reply.set_id, Duration(reply.response.leader_time().agreed_time()), reply.send_time,
+                       router_->get_loop().now()});
+  }
+  co_return {};
+}
+
+// Fails if the clocks of `sample` are certainly over kMaxClockDifference ahead of those of `other`.
+Status AgeReference::check_lead(const ClockSample& sample, const ClockSample& other) {
+  const Duration min_lead = sample.wall_time - other.wall_time - (sample.receive_time - other.send_time);
+  if (min_lead <= kMaxClockDifference) return {};
+  return make_error(ErrorCode::kNotPermitted,
+                    "the ages of files are unknown, since the clocks of set {} are {} ahead of those of set "
+                    "{}; `shoal status` names the servers to correct",
+                    sample.set_id, format_rounded_duration(min_lead), other.set_id);
+}
+
+}  // namespace shoal

@@ -1,0 +1,37 @@
+// The file time from which a search counts ages. Each set dates its own files, so no one time gives their
+// ages if the clocks differ.
+#pragma once
+
+#include "routing/router.h"
+
+namespace shoal {
+
+class AgeReference {
+ public:
+  // Takes the earliest wall time of the sets that are reachable. Fails if their clocks differ.
+  static Task<Result<AgeReference>> fetch_from_sets(Router& router);
+
+  [[nodiscard]] Duration get_time() const { return earliest_.wall_time; }
+  // Call it before judging the ages of `inode_ids`. Waits for those of their sets that were unreachable at
+  // the start, and fails if the clocks of one differ.
+  Task<Status> check_clocks(std::vector<InodeId> inode_ids);
+
+ private:
+  struct ClockSample {
+    SetId set_id = kNoSet;
+    Duration wall_time{};
+    MonotonicTime send_time;
+    MonotonicTime receive_time;
+  };
+
+  explicit AgeReference(Router& router) : router_(&router) {}
+
+  Task<Status> fetch_samples(SlotSet slots, std::vector<ClockSample>& samples);
+  static Status check_lead(const ClockSample& sample, const ClockSample& other);
+
+  Router* router_;
+  ClockSample earliest_;
+  SlotSet checked_slots_;
+};
+
+}  // namespace shoal
