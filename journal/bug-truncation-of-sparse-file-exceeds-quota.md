@@ -10,6 +10,6 @@ since that block may be such a hole. The count is therefore never too high, also
 **Rejected, by reasoning.** Setting the size first leaves ranges beyond it, which every later growth would have to wait for.
 
 **Limits.** A write that joins ranges still charges the holes, which it is about to fill. After an abandoned truncation, `SEEK_HOLE` reports the joined holes as data,
-writes into them are charged without a check of the quota, and overwrites charge them step by step.
+and [overwrites charge them](bug-interrupted-truncation-disables-quota.md) step by step.
 
 **Tests.** `truncation-of-sparse-file-exceeds-quota` and `BlockMapTest.UnfinishedTruncationCountsNoHoleAndEveryWrite`.

@@ -133,16 +133,18 @@ Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t 
   return {};
 }
 
-Result<std::uint64_t> count_unmapped_blocks(SetState& state, const pb::Attributes& attributes,
-                                            std::uint64_t begin, std::uint64_t end) {
+Result<std::uint64_t> count_added_data_blocks(SetState& state, const pb::Attributes& attributes,
+                                              std::uint64_t begin, std::uint64_t end) {
   if (begin >= end) return 0;
   const BlockRange blocks = get_overlapped_blocks(begin, end);
   SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
                list_ranges(state, attributes, blocks, kMaxChangedRangeCount));
-  std::uint64_t block_count = blocks.end - blocks.begin;
+  std::uint64_t mapped_count = 0;
   for (const BlockRange& range : ranges)
-    block_count -= std::min(range.end, blocks.end) - std::max(range.begin, blocks.begin);
-  return block_count;
+    mapped_count += std::min(range.end, blocks.end) - std::max(range.begin, blocks.begin);
+  // As in reduce_joined_holes, each mapped block may be a joined hole.
+  return blocks.end - blocks.begin - mapped_count +
+         std::min(attributes.block_map().joined_hole_block_count(), mapped_count);
 }
 
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end) {

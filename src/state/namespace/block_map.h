@@ -28,9 +28,10 @@ Status add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t beg
 // Removes every block whose bytes below the file size all lie in [begin, end).
 Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end);
 
-// Returns how many blocks add_blocks would add. It may overestimate that beyond kMaxChangedRangeCount ranges.
-Result<std::uint64_t> count_unmapped_blocks(SetState& state, const pb::Attributes& attributes,
-                                            std::uint64_t begin, std::uint64_t end);
+// Returns by how much add_blocks would raise count_data_blocks. It may overestimate that beyond
+// kMaxChangedRangeCount ranges.
+Result<std::uint64_t> count_added_data_blocks(SetState& state, const pb::Attributes& attributes,
+                                              std::uint64_t begin, std::uint64_t end);
 
 // Bounds the work of a following add_blocks. If [begin, end) has too many ranges for one
 // command, merges some of them, saves `inode` and fails with kBlocked, on which the leader proposes again.
