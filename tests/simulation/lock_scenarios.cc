@@ -284,6 +284,40 @@ void run_shared_lock_behind_blocked_waiter(Simulation& simulation) {
                "the second shared lock");
 }
 
+// An interrupted waiter closes its file, and the request with which it leaves the queue is lost.
+void run_lost_queue_departure(Simulation& simulation) {
+  TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), kNoWorkers);
+  const InodeId inode_id = test_bed.create_unrecorded_file();
+  const LockUser holder(test_bed, "holder", inode_id);
+  const LockUser waiter(test_bed, "waiter", inode_id);
+  LockUser interrupted(test_bed, "interrupted", inode_id);
+  expect_value(simulation.run_task(holder.locks->try_lock(make_exclusive_lock())), "the holder's lock");
+  bool is_interrupted = false;
+  std::optional<Status> waiter_status;
+  TaskScope scope;
+  scope.spawn(interrupted.locks->wait_for_lock(make_exclusive_lock(), [&] { return is_interrupted; }));
+  simulation.run_for(2s);
+  scope.spawn(store_status(wait_for_lock(waiter, make_exclusive_lock()), waiter_status));
+  simulation.run_for(2s);
+
+  PacketGate gate(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kFindLockConflict) &&
+           packet.request.find_lock_conflict().queue_change() == pb::FindLockConflict::LEAVE;
+  });
+  is_interrupted = true;
+  gate.expect_packet();
+  gate.open();
+  interrupted.locks = interrupted.connection.client.open_locks(inode_id);
+  simulation.run_for(30s);
+
+  scope.spawn(wait_for_lock(interrupted, make_exclusive_lock()));
+  simulation.run_for(2s);
+  expect_value(simulation.run_task(holder.locks->unlock(make_exclusive_lock())), "the holder's unlock");
+  expect_true(simulation.run_until([&] { return waiter_status.has_value(); }, 10s),
+              "a new wait has the queue position of the interrupted one");
+  expect_value(*waiter_status, "the waiter's lock");
+}
+
 void run_lock_queue(Simulation& simulation) {
   constexpr int kWaiterCount = 30;
   TestBed test_bed(simulation, ClusterOptions::generate(simulation.get_random()), kNoWorkers);
@@ -388,6 +422,7 @@ const DirectedScenarios kScenarios{
     {"unlock-during-write", run_unlock_during_write},
     {"late-lock-grant", run_late_lock_grant},
     {"lock-queue", run_lock_queue},
+    {"lost-queue-departure", run_lost_queue_departure},
     {"write-under-expired-lock", run_write_under_expired_lock},
     {"read-after-expired-lock", run_read_after_expired_lock},
     {"leased-read-after-expired-lock", run_leased_read_after_expired_lock},

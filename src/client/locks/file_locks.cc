@@ -28,6 +28,8 @@ std::shared_ptr<PageLease> find_page_lease(const Session& session, InodeId inode
   return lease == session.page_leases.end() ? nullptr : lease->second.lock();
 }
 
+Task<> discard_reply(Task<SetReply> call) { co_await call; }
+
 }  // namespace
 
 std::unique_ptr<FileLocks> Client::open_locks(InodeId inode_id) {
@@ -100,7 +102,8 @@ std::optional<pb::FileLock> FileLocks::find_own_lock(const pb::FileLock& range) 
 Task<Status> FileLocks::wait_for_lock(pb::FileLock lock, std::function<bool()> is_interrupted,
                                       MonotonicTime min_interrupt_time) {
   const Status status = co_await queue_for_lock(lock, std::move(is_interrupted), min_interrupt_time);
-  if (!status) background_tasks_.spawn(query_conflict(lock, pb::FindLockConflict::LEAVE));
+  // The request outlives this object, since the caller may close the file before the leader has received it.
+  if (!status) session_.start_prefetch(discard_reply(query_conflict(lock, pb::FindLockConflict::LEAVE)));
   co_return status;
 }
 
