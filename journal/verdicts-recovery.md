@@ -126,7 +126,7 @@ A model that had written none of the code tested the consent for torn frames tog
 
 | Fault | Test | Fix |
 |---|---|---|
-| A confirmation 60 s after a power loss marked an intact preallocated file. Its inode's set had fenced the interrupted write, whose blocks stayed mapped | `power-loss-marks-intact-files.late` | The inode keeps the chunks of fenced writes, and the check skips only those and the chunks of open writes |
+| A confirmation 60 s after a power loss marked an intact preallocated file. Its inode's set had fenced the interrupted write, whose blocks stayed mapped | `power-loss-marks-intact-files.late-recovery` | The inode keeps the chunks of fenced writes, and the check skips only those and the chunks of open writes |
 | A confirmation dropped appends to existing chunks. 12 of 24 files had wrong content without a mark | `confirmation-drops-append` | Its recovery compares the end of each chunk too |
 | That comparison marked a file whose block a hole or a truncation had emptied | `fsck-suspects-intact-files.repair` | A chunk keeps its former end |
 | `confirm-disks` exited with 0 while no member of a group answered | `confirm-disks-misses-silent-group` | It names the group and fails |

@@ -83,7 +83,7 @@ def main():
     if not (script := SUITE_DIRECTORY / f"{name}.py").is_file():
         parser.error(f"{script} does not exist")
     properties = read_properties(script)
-    if variant not in ("", properties.get("variant")):
+    if variant not in ("", *properties.get("variant", "").split(",")):
         parser.error(f"{name} has no variant {variant}")
     if variant:
         properties |= {key.removeprefix("variant_"): value for key, value in properties.items()}

@@ -1,12 +1,14 @@
 """Once `shoal clients evict` has succeeded, the mount of a snapshot serves no descriptor or mapping from its cache.
 
 Until then, a cached file stays readable while any one set answers: the test first stops the set of the root.
+With --listed, the mount uses that set after its restart, so the eviction needs no --force.
 """
-# Properties: seconds=40
+# Properties: seconds=40 variant=listed
 import json
 import mmap
 import os
 import signal
+import sys
 import time
 
 from harness import Cluster, get_call_result, read_file, run_test, wait_until, write_file
@@ -39,7 +41,12 @@ def check_promise():
     for name in servers:
         cluster[name].start()
 
-    cluster.run_checked("clients", "evict", "--force", client_id)
+    if "--listed" in sys.argv:
+        if (result := get_call_result(os.stat, mount_point + "/uncached")) != "ENOENT":
+            return f"after the restart, the stat of a missing name gave {result}"
+        cluster.run_checked("clients", "evict", client_id)
+    else:
+        cluster.run_checked("clients", "evict", "--force", client_id)
     results = {
         "fstat": get_call_result(os.fstat, descriptor),
         "pread": get_call_result(os.pread, descriptor, 1, 0),

@@ -1,9 +1,9 @@
 """All servers of a loaded cluster lose power, and the store and set 2 have torn last frames. One `confirm-disks` must
 suffice, no file may give EIO, and a new mount must read every acknowledged write.
-With --late, the command follows after set 1 has ended the unfinished writes. A requested recovery covers the
-confirmed set.
+With --late, the command follows after set 1 has ended the unfinished writes. With --recovery, the store is confirmed
+first, and a requested recovery covers the confirmed set. --late-recovery combines both.
 """
-# Properties: seconds=30 variant=late variant_seconds=90
+# Properties: seconds=30 variant=late,recovery,late-recovery variant_seconds=90
 import fcntl
 import itertools
 import os
@@ -99,8 +99,9 @@ def check_files():
         append_torn_frame(node)
     for node in cluster.nodes.values():
         node.start()
-    time.sleep(60 if "--late" in sys.argv else 0)
-    start_recovery(cluster)
+    time.sleep(60 if {"--late", "--late-recovery"} & set(sys.argv) else 0)
+    if {"--recovery", "--late-recovery"} & set(sys.argv):
+        start_recovery(cluster)
     if not wait_until(lambda: cluster.run_admin("confirm-disks", "--accept-data-loss").returncode == 0, 60):
         return "confirm-disks does not succeed"
     if not cluster.wait_until_healthy():
