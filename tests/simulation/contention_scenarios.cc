@@ -173,7 +173,14 @@ void run_renames_onto_one_name(Simulation& simulation) {
     if (index % 16 == 0) SHOAL_CO_TRY(co_await client.lookup(destination));
     co_return {};
   };
-  clients.run_without_faults(replace_file, 9);
+  {
+    const SetTraffic traffic(simulation, [](const SetPacket& packet) {
+      expect_true(!packet.is_request(Request::kRecoverTransaction),
+                  "a rename was blocked for a grace period");
+      return 0s;
+    });
+    clients.run_without_faults(replace_file, 9);
+  }
   clients.run_with_faults(replace_file);
   clients.test_bed.verify_convergence();
 }

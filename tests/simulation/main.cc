@@ -175,10 +175,6 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--expect-failure", expected_failure,
                  "Exit with 0 only if a seed fails with output that matches this regular expression, "
                  "and passes with the rule of --disable-rule, if any");
-  app.add_option_function<std::string>(
-      "--known-failure", [&options](const std::string& pattern) { options.known_failure.emplace(pattern); },
-      "Accept the failures of an open bug: those for which \"SCENARIO: OUTPUT\" matches this regular "
-      "expression");
   CLI11_PARSE(app, argument_count, arguments);
 
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);

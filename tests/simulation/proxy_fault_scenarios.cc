@@ -326,10 +326,11 @@ void run_full_proxy_cache(Simulation& simulation) {
     share_file(test_bed, filler, inode_id);
     expect_value(simulation.run_task(filler.open_file(inode_id)->read(0, 1)), "read");
   }
-  expect_true(was_recalled, "the proxy did not recall the key that it evicted");
+  const bool was_recalled_at_eviction = was_recalled;
   simulation.get_network().isolate(reader.machine.get_address());
   test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
   test_bed.verify_last_change(reader, test_bed.directory_id);
+  expect_true(was_recalled_at_eviction, "the proxy did not recall the key that it evicted");
 }
 
 void run_shared_key_in_moved_slot(Simulation& simulation) {

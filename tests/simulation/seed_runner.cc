@@ -80,10 +80,7 @@ std::vector<std::uint64_t> run_seeds(const Scenario& scenario, const RunOptions&
     if (wait_status != 0) {
       ++failure_count;
       const std::string output = report_failure(scenario, child, wait_status);
-      const bool is_known =
-          options.known_failure &&
-          std::regex_search(fmt::format("{}: {}", scenario.name, output), *options.known_failure);
-      if (!is_known && (!options.expected_failure || std::regex_search(output, *options.expected_failure)))
+      if (!options.expected_failure || std::regex_search(output, *options.expected_failure))
         failed_seeds.push_back(child.seed);
     }
     close(child.output_descriptor);

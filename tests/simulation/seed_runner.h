@@ -18,7 +18,6 @@ struct RunOptions {
   std::uint64_t last_seed = 1;
   std::size_t job_count = 1;
   std::optional<std::regex> expected_failure;  // No further seed starts after one has failed with it.
-  std::optional<std::regex> known_failure;     // A seed that fails with it is printed, but counts as passed.
   bool checks_determinism = false;             // Runs each seed twice and compares the traces.
   spdlog::level::level_enum log_level = spdlog::level::off;
 };

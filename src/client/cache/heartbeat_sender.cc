@@ -63,7 +63,9 @@ Task<> HeartbeatSender::send_heartbeat(SetId proxy_id, std::map<SetId, Handler> 
   if (answers.empty()) {
     proxies_.exclude_proxy(proxy_id);
   } else {
-    next_heartbeat_time_ = loop.now() + reply.response.next_relay_ms() * 1ms - kHeartbeatLead;
+    // A heartbeat that misses the proxy's next round would not align the renewals with it.
+    const Duration delay = reply.response.next_relay_ms() * 1ms - kHeartbeatLead;
+    next_heartbeat_time_ = delay >= 0s ? loop.now() + delay : MonotonicTime::max();
   }
   for (int index = 0; index < request.heartbeat().renewals_size(); ++index) {
     const pb::ClientHeartbeat::Renewal& renewal = request.heartbeat().renewals(index);

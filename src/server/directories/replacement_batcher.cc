@@ -20,6 +20,14 @@ Result<std::optional<pb::Entry>> find_inserted_entry(SetState& state, const pb::
   return find_entry(state, request.execute().steps(0).remove_entry().name());
 }
 
+// True for every rename whose source intent has updates_change_time, which only a first attempt sets.
+bool may_lock_renamed_inode(const pb::SetRequest& request) {
+  const pb::Execute& execute = request.execute();
+  const pb::Step::InsertEntry& insertion = get_insertion(request);
+  return execute.transaction().attempt_index() == 0 && !insertion.needs_link_drop() &&
+         std::ranges::count(execute.participant_slots(), get_slot(insertion.entry().inode_id())) != 0;
+}
+
 }  // namespace
 
 ReplacementBatcher::ReplacementBatcher(LeaderContext& context, MutationProposer& proposer)
@@ -35,7 +43,16 @@ bool ReplacementBatcher::should_queue(const pb::SetRequest& request) const {
 }
 
 Task<pb::SetResponse> ReplacementBatcher::submit_request(const pb::SetRequest& request) {
+  if (may_lock_renamed_inode(request)) return refuse_request(request);
   return queues_.submit_request(make_entry_key(get_insertion(request).name()), request, {});
+}
+
+Task<pb::SetResponse> ReplacementBatcher::refuse_request(pb::SetRequest request) {
+  pb::SetCommand plan;
+  plan.set_refusal_code(static_cast<std::uint32_t>(ErrorCode::kConflict));
+  pb::SetResponse response;
+  co_await proposer_.propose(request, {}, response, Urgency::kImmediate, &plan);
+  co_return response;
 }
 
 Task<> ReplacementBatcher::process_batch(RequestBatch batch) {

@@ -4,6 +4,8 @@
 // The leader orders the renames onto one name, so it knows which inode each will replace. It prepares all of
 // those link drops at once, and proposes the renames in that order. Each drop is a transaction of its own,
 // which only that one proposal can commit: a repetition of the rename may replace another inode.
+//
+// No queued rename holds the lock of its own inode, because the link drop of its successor needs that lock.
 #pragma once
 
 #include "server/admission/batch_queues.h"
@@ -21,6 +23,8 @@ class ReplacementBatcher {
   Task<pb::SetResponse> submit_request(const pb::SetRequest& request);
 
  private:
+  // Logs kConflict, on which the client repeats the rename without the lock of its inode.
+  Task<pb::SetResponse> refuse_request(pb::SetRequest request);
   Task<> process_batch(RequestBatch batch);
   // Proposes `item` once `is_predecessor_proposed` is true, and leaves it queued otherwise.
   Task<Status> replace_entry(QueuedRequest& item, InodeId dropped_id, Future<bool> is_predecessor_proposed,
