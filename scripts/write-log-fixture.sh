@@ -13,13 +13,16 @@ if (($# == 0)); then
   install_packages build run fixture
   build_targets shoal
 fi
+build_targets compatibility_test
 shoal=$(realpath "${1:-$BUILD_DIRECTORY/bin/shoal}")
 fixture_path=$REPOSITORY_ROOT/tests/compatibility/logs/${2:-$("$shoal" --version | cut -d ' ' -f 2)}.tar.xz
+unverified_path=$fixture_path.unverified
 work_directory=$(mktemp -d)
 cd "$work_directory"
 
 clean_up() {
   local mount_point
+  rm -f "$unverified_path"
   for mount_point in mount-{1,2}; do
     if mountpoint -q "$mount_point"; then fusermount3 -uz "$mount_point"; fi
   done
@@ -87,5 +90,9 @@ mv cluster/servers/server-4/data sets/2
 tar --create --format=posix --sort=name --sparse --owner=0 --group=0 --exclude='LOG*' sets | xz -9 >fixture.tar.xz
 size=$(stat --format=%s fixture.tar.xz)
 ((size < MAX_FIXTURE_SIZE)) || exit_with_error "the fixture has $size bytes; the limit is $MAX_FIXTURE_SIZE"
-cp fixture.tar.xz "$fixture_path"
+# The test replays every file of that directory. It fails if a server has trimmed its log.
+cp fixture.tar.xz "$unverified_path"
+"$BUILD_DIRECTORY/bin/compatibility_test" --gtest_filter='*LogReplayTest*' ||
+  exit_with_error "LogReplayTest failed, so $fixture_path is unchanged; if a log was trimmed, run the script again"
+mv "$unverified_path" "$fixture_path"
 echo "Wrote $fixture_path ($size bytes)"

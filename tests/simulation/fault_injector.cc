@@ -239,9 +239,11 @@ void FaultInjector::make_segment_unreadable(Node& node) {
 Task<Status> FaultInjector::confirm_disks_periodically() {
   while (true) {
     co_await sleep_for(cluster_.get_admin().get_transport().get_loop(), 5s);
-    if (std::ranges::all_of(cluster_.list_nodes(),
-                            [](const Node* node) { return node->machine.is_running(); }))
-      co_await cluster_.confirm_disks();
+    if (!std::ranges::all_of(cluster_.list_nodes(),
+                             [](const Node* node) { return node->machine.is_running(); }))
+      continue;
+    for (const WaitingGroup& group : co_await cluster_.confirm_disks())
+      has_confirmed_disk_ |= !group.confirmed_names.empty();
   }
 }
 

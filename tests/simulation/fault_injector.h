@@ -64,6 +64,7 @@ class FaultInjector {
   void inject_random_fault();
   // Ends every fault, and supplies spares for the destroyed servers. Advances the simulation.
   void end_all_faults();
+  [[nodiscard]] bool has_confirmed_disk() const { return has_confirmed_disk_; }
 
   void save_disk(Node& node);
   // These two have no effect if another server has lost data in the group that `node` belongs to now.
@@ -127,6 +128,7 @@ class FaultInjector {
   std::size_t triggered_burst_count_ = 0;
   std::size_t triggered_crash_count_ = 0;
   std::size_t running_change_count_ = 0;
+  bool has_confirmed_disk_ = false;
 };
 
 }  // namespace shoal::simulation

@@ -85,6 +85,8 @@ class History {
   // The reference stays valid.
   Operation& record_call(Operation operation, Duration now);
   void record_return(Operation& operation, ErrorCode code, Duration now);
+  // Makes `read` indeterminate, so that the model does not have to explain its result.
+  void discard_result(const Operation& read) { operations_[read.id - 1].code = ErrorCode::kTimeout; }
 
   // The number of mutations that have ended without a known outcome.
   [[nodiscard]] std::size_t get_indeterminate_count() const { return indeterminate_count_; }

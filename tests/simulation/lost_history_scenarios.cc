@@ -292,7 +292,7 @@ void run_handoff_during_widening_after_revival(Simulation& simulation) {
 }
 
 // Set 2 takes slots over from set 3 without its survivor. One directory widens before that handoff, and one
-// after it. A client asks the revived set to attach to both while it imports the slots again.
+// after it. Clients ask the revived set to attach to both before it imports the slots again, and must wait.
 // With kRevivesSource, set 3 is revived too, from a survivor that has only the first widening.
 template <bool kRevivesSource>
 void run_repeated_import_of_wide_entries(Simulation& simulation) {
@@ -324,8 +324,25 @@ void run_repeated_import_of_wide_entries(Simulation& simulation) {
 
   if (kRevivesSource) bed.revive_set({destination_survivor}, 3);
   bed.revive_set(bed.cluster.list_members(3));
+  PacketGate imports(simulation,
+                     [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kImportBatch); });
   bed.cluster.start_all_nodes();
-  for (const Location& location : attaching_locations) bed.create_file(location);
+  imports.expect_packet();
+  std::vector<const Operation*> creations;
+  for (const Location& location : attaching_locations) {
+    const ClientConnection creator = bed.test_bed.connect_client(fmt::format("creator{}", creations.size()));
+    creations.push_back(&bed.test_bed.start_operation(
+        creator, {.type = OperationType::kCreate, .location = location, .file_type = S_IFREG}));
+  }
+  simulation.run_for(10s);
+  expect_true(std::ranges::none_of(creations, &Operation::has_returned),
+              "a creation returned before the repeated import");
+  imports.release();
+  for (const Operation* creation : creations) {
+    expect_true(bed.test_bed.wait_for_return(*creation).code == ErrorCode::kOk, "a creation failed: {}",
+                creation->describe());
+    bed.look_up_inode(creation->location);
+  }
   bed.cluster.wait_until_healthy();
   bed.expect_content(locations);
   for (const Location& location : removed_locations) bed.create_file(location);

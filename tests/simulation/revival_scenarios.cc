@@ -118,6 +118,9 @@ void run_return_after_revival(Simulation& simulation) {
   simulation.run_for(kOutageDuration);
   expect_value(revive_set(test_bed, lost_nodes), "reviving a set");
   simulation.run_for(random.generate_duration(0ms, 2s));
+  // The recovery marks the files that this burst writes before the fence.
+  test_bed.get_driver().allow_error(ErrorCode::kIo);
+  test_bed.get_driver().start_burst(20);
 
   const NodeList unreachable_nodes =
       random.generate_bool() ? cluster.list_config_nodes() : NodeList{members[0]};
@@ -134,8 +137,10 @@ void run_return_after_revival(Simulation& simulation) {
                 "a former member became leader");
   };
   expect_no_former_leader(20s);
+  test_bed.get_driver().wait_until_idle();
   test_bed.wait_for_recovery();
   test_bed.accept_losses();
+  test_bed.get_driver().forbid_errors();
   test_bed.get_driver().start_burst(20);
   expect_no_former_leader(20s);
   simulation.get_network().heal();

@@ -94,9 +94,14 @@ class SnapshotTestBed {
     std::vector<std::size_t> min_counts;
     min_counts.reserve(writers_.size());
     for (const TreeWriter& writer : writers_) min_counts.push_back(writer.get_finished_count());
-    const SnapshotEpoch epoch =
-        expect_value(co_await create_snapshot(admin.get_router(), project_id, name), "create_snapshot")
-            .epoch();
+    const bool had_confirmed_disk = has_confirmed_disk();
+    Result<pb::Snapshot> snapshot = co_await create_snapshot(admin.get_router(), project_id, name);
+    // A confirmation invalidates the snapshots that its set had not completed.
+    if (snapshot.code() == ErrorCode::kStaleHandle && has_confirmed_disk() && !had_confirmed_disk) {
+      co_await drop_snapshot(name);
+      co_return co_await take_snapshot(std::move(name));
+    }
+    const SnapshotEpoch epoch = expect_value(std::move(snapshot), "create_snapshot").epoch();
     for (std::size_t index = 0; index < writers_.size(); ++index)
       change_bounds_[{epoch, index}] = {min_counts[index], writers_[index].get_descriptions().size()};
     kept_epochs_[name] = epoch;
@@ -165,9 +170,14 @@ class SnapshotTestBed {
   Client& admin;
   InodeId directory_id = 0;
   InodeId project_id = 0;
+  const FaultInjector* fault_injector = nullptr;
 
  private:
   using TreeKey = std::pair<SnapshotEpoch, std::size_t>;  // With the writer's index.
+
+  [[nodiscard]] bool has_confirmed_disk() const {
+    return fault_injector != nullptr && fault_injector->has_confirmed_disk();
+  }
 
   Client& connect_client(Machine& machine) {
     Client& client = test_bed.get_cluster().start_client(machine, 10min);
@@ -282,10 +292,10 @@ void run_snapshots_under_faults(Simulation& simulation) {
   for (const Mix mix : {Mix::kAll, Mix::kNames, Mix::kContent}) bed.add_writer(mix);
   bed.make_changes(10);
   FaultPlan plan = FaultPlan::generate(random);
-  // A damaged disk can lead to a recovery, which evicts the writers.
-  plan.faults = {kCrash,     kPowerLoss,   kSetOutage, kPlannedStop, kPause, kIsolation, kUnreliableNetwork,
-                 kClockJump, kReplacement, kGrowth,    kGrowth,      kDrain};
+  plan.faults = {kCrash,     kPowerLoss, kSetOutage,   kPlannedStop, kPause,  kIsolation, kUnreliableNetwork,
+                 kClockJump, kWipedDisk, kReplacement, kGrowth,      kGrowth, kDrain};
   FaultInjector injector(bed.test_bed, std::move(plan));
+  bed.fault_injector = &injector;
   bed.start_workload(/*has_undo_window=*/random.generate_bool());
   for (int round_index = 0; round_index < 12; ++round_index) {
     injector.inject_random_fault();

@@ -159,6 +159,8 @@ Task<> WorkloadDriver::execute_operation(OperationExecutor& executor, Operation 
   if (is_fault && !is_allowed(record.code)) {
     fail_scenario("unexpected failure: {}: {}", Error{record.code, {}}.to_string(), record.describe());
   }
+  // The model has no suspect files.
+  if (record.code == ErrorCode::kIo && !record.is_mutation()) history_.discard_result(record);
 }
 
 }  // namespace shoal::simulation

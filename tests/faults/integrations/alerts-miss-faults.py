@@ -14,8 +14,10 @@ from harness import MIB, Cluster, log, require_within, run_command, run_test, wa
 TEST_SOURCE_DIRECTORY = pathlib.Path(__file__).parent
 RULES_PATH = TEST_SOURCE_DIRECTORY.parents[2] / "packaging/monitoring/prometheus-alerts.yml"
 PROMETHEUS_ADDRESS, MOUNT_ADDRESS = "127.0.0.1:9090", "127.0.0.1:9200"
-# The machine's load can activate these, as can another program's `sync` during the outage.
-LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled", "ShoalMountErrors"}
+# The machine's load can activate these.
+LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled"}
+# From the first outage on, another program's `sync` can fail on the mount.
+OUTAGE_ALERTS = LOAD_ALERTS | {"ShoalMountErrors"}
 
 
 class MonitoredCluster(Cluster):
@@ -51,9 +53,9 @@ def list_rules():
     return [rule for group in query_prometheus("rules")["groups"] for rule in group["rules"]]
 
 
-def expect_alerts(state, expected_names):
+def expect_alerts(state, expected_names, ignored_names=LOAD_ALERTS):
     def list_active_names():
-        return {rule["name"] for rule in list_rules() if rule["alerts"] or rule["health"] != "ok"} - LOAD_ALERTS
+        return {rule["name"] for rule in list_rules() if rule["alerts"] or rule["health"] != "ok"} - ignored_names
 
     log(f"waiting for the alerts of {state}")
     if not wait_until(lambda: list_active_names() == expected_names, 90):
@@ -84,12 +86,13 @@ def check_promise():
     cluster.stop_nodes(members[0])
     problems += expect_alerts("one dead server", server_alerts | {"ShoalSetDegraded"})
     cluster.stop_nodes(members[1])
-    problems += expect_alerts("two dead servers", server_alerts | {"ShoalSetUnavailable"})
+    problems += expect_alerts("two dead servers", server_alerts | {"ShoalSetUnavailable"}, OUTAGE_ALERTS)
     cluster.stop_nodes(*cluster.nodes)
-    problems += expect_alerts("a dead cluster", {"ShoalConfigurationStoreDown", "ShoalProcessUnresponsive"})
+    problems += expect_alerts("a dead cluster", {"ShoalConfigurationStoreDown", "ShoalProcessUnresponsive"},
+                              OUTAGE_ALERTS)
     for node in cluster.nodes.values():
         node.start()
-    return problems + expect_alerts("the restarted cluster", set())
+    return problems + expect_alerts("the restarted cluster", set(), OUTAGE_ALERTS)
 
 
 run_test(check_promise)

@@ -284,11 +284,13 @@ def drain_project_home(run):
     run.disturb_until_balanced()
 
 
-def finish_recovery(run):
+def finish_recovery(run, may_mark_files=False):
     """Kills the configuration leader, which runs the recovery, and then replaces the evicted clients."""
     run.restart_nodes([run.get_store_leader()], 0.5)
     require(run.cluster.wait_until_healthy(150), f"the recovery has not finished: {run.cluster.get_status()}")
     run.stop_load()
+    if may_mark_files:  # Later snapshots must be readable.
+        run.cluster.run_admin("fsck", "--accept", "/history", is_quiet=True)
     run.start_load("recovery")
     time.sleep(6)
     return ["all"]
@@ -322,7 +324,7 @@ def revive_set(run, is_survivor_lagging=False):
     if is_survivor_lagging:
         run.record.add_line(operation="loss", start=start, end=time.time(), silent_clients=[])
     run.cluster.revive_set(set_id, survivor, [leader, follower])
-    return finish_recovery(run)
+    return finish_recovery(run, may_mark_files=True)
 
 
 def repair_volume(run):

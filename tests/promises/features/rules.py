@@ -12,8 +12,12 @@ BLOCK_COUNT, BLOCKS_PER_CHUNK = 640, 64
 MAX_UNSPLIT_WRITE_SIZE = 255 * 4096
 QUOTAS = {"bytes": 24 * MIB, "files": 150}
 SHORT_TIMEOUT_CLIENTS, SHORT_TIMEOUT_SECONDS = ("m3", "l1"), 5
-CLOCK_TOLERANCE_SECONDS, SPACE_TIMEOUT_SECONDS = 1, 39
+CLOCK_TOLERANCE_SECONDS = 1
 MAX_STALL_SECONDS = 15  # Beyond the duration of the faults that a call overlaps.
+TIMEOUT_ERRORS = {"ETIMEDOUT", "EIO"}  # EIO reports the buffered writes that the timeout has lost.
+KILLED_MOUNT_ERRORS = {"ENOTCONN", "ECONNABORTED", "ELOOP"}
+RECOVERY_ERRORS = TIMEOUT_ERRORS | {"ESHUTDOWN", "ECOMM"}  # ECOMM is recorded for a failed command.
+REVIVALS = {"revive_set", "revive_lagging_survivor"}
 
 
 def load_lines(directory, prefix):
@@ -41,17 +45,27 @@ class Checker:
     def list_faults(self, start, end):
         return [fault for fault in self.faults if fault["start"] <= end and start <= fault["end"]]
 
-    def is_client_excused(self, client, start, end):
-        return any({client, "all"} & set(fault["silent_clients"]) for fault in self.list_faults(start, end))
+    def overlaps_loss(self, start, end):
+        """True if the interval overlaps that from the start of a loss to the end of its recovery."""
+        return any(fault["operation"] == "revive_lagging_survivor" for fault in self.list_faults(start, end))
+
+    def list_permitted_errors(self, client, start, end):
+        errors = set()
+        if client in SHORT_TIMEOUT_CLIENTS and end - start > SHORT_TIMEOUT_SECONDS:
+            errors |= TIMEOUT_ERRORS
+        for fault in self.list_faults(start, end):
+            if "all" in fault["silent_clients"]:
+                errors |= RECOVERY_ERRORS
+            elif client in fault["silent_clients"]:
+                errors |= KILLED_MOUNT_ERRORS if fault["operation"] == "kill_mount" else TIMEOUT_ERRORS
+            elif fault["operation"] == "lower_quota":
+                errors |= {"EDQUOT", "EIO"}
+        return errors
 
     def check_error(self, line, start=None):
-        """An error needs a fault of its client, or a recovery, since `start`."""
-        start = start or line["start"]
-        names = {fault["operation"] for fault in self.list_faults(start, line["end"])}
-        self.check_rule("no unexplained error", not line["error"]
-                        or self.is_client_excused(line["client"], start, line["end"])
-                        or line["client"] in SHORT_TIMEOUT_CLIENTS and line["end"] - start > SHORT_TIMEOUT_SECONDS
-                        or line["error"] in ("EDQUOT", "EIO") and "lower_quota" in names, line)
+        """An error needs a fault since `start` that causes this errno on this client."""
+        self.check_rule("no unexplained error", not line["error"] or line["error"] in self.list_permitted_errors(
+            line["client"], start or line["start"], line["end"]), line)
 
     def check_stream(self, calls, reads):
         writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
@@ -77,8 +91,9 @@ class Checker:
         boundaries = {0} | {call["offset"] + call["length"] for call in attempts}
         for views in group_lines([read for read in reads if "snapshot" in read], "snapshot").values():
             start, end = views[0]["interval"]
-            if any(view["error"] not in (None, "ENOENT") for view in views) or any(
-                    fault["operation"] == "loss" and fault["start"] < end for fault in self.faults) or is_revived:
+            if any(view["error"] not in (None, "ENOENT") for view in views) or is_revived:
+                continue
+            if self.overlaps_loss(start, end):
                 continue
             states = {(view["suffix"], *view["result"].values()) for view in views if not view["error"]}
             min_size = max((get_written_size(call["start"]) for call in syncs if call["end"] < start), default=0)
@@ -104,13 +119,13 @@ class Checker:
                 continue
             self.check_rule("no fsync, close or rename succeeds after a loss",
                             result["size"] >= min(saved_size, get_written_size(read["start"])), read, calls[-4:])
-            # A write at an offset that is not buffered is atomic only within a chunk.
+            # A write at an offset is atomic only within a chunk if it is not buffered, or if the kernel splits it.
             partial_writes = [call for call in attempts if call["start"] < read["end"] and not calls[0]["is_append"]
-                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"])]
-            self.check_rule("the prefix has whole writes", result["size"] in boundaries or any(
-                0 < result["size"] - call["offset"] < call["length"] and (
-                    call["length"] > MAX_UNSPLIT_WRITE_SIZE or call in partial_writes and result["size"] % MIB == 0)
-                for call in attempts), read)
+                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"]
+                                   or call["client"][0] == "m" and call["length"] > MAX_UNSPLIT_WRITE_SIZE)]
+            self.check_rule("the prefix has whole writes", result["size"] in boundaries or (
+                result["size"] % MIB == 0
+                and any(0 < result["size"] - call["offset"] < call["length"] for call in partial_writes)), read)
             if closes and read["start"] > closes[0]["end"] and closes[0]["error"] in ("EIO", "ETIMEDOUT", "EDQUOT"):
                 final_sizes.add(result["size"])
                 self.check_rule("failed writes never appear later", len(final_sizes) == 1, read, calls[-4:])
@@ -119,8 +134,8 @@ class Checker:
         if is_revived:
             return
         for read in reads:
-            if read["error"] == "EIO" and self.is_client_excused("all", calls[0]["start"], calls[-1]["end"]):
-                continue  # A recovery has marked it as suspect, and the audit reads it again after `fsck --accept`.
+            if read["error"] == "EIO" and any(fault["operation"] in REVIVALS for fault in faults):
+                continue  # The revival has marked it as suspect, and the audit reads it again after `fsck --accept`.
             if read["error"] != "ENOENT":
                 self.check_error(read)
             elif read["suffix"] and not calls[0]["error"] and calls[0]["end"] < read["start"]:
@@ -159,7 +174,7 @@ class Checker:
 
     def check_names(self):
         for line in load_lines(self.directory, "compare_names"):
-            if line["error"] in ("ENOTCONN", "ECONNABORTED", "ELOOP", "EIO"):
+            if line["error"] in KILLED_MOUNT_ERRORS | {"EIO"}:
                 self.check_error(line)
             else:
                 self.check_rule("calls under short leases match a local directory",
@@ -177,7 +192,7 @@ class Checker:
                 start, end = boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
             else:
                 start, end = calls[0]["start"], calls[0]["end"]
-            if any(end > loss["start"] for loss in losses):
+            if self.overlaps_loss(start, end):
                 continue
             reads = [call for call in calls if call["operation"] == "read" and not call["error"]]
             for call in calls:
@@ -185,6 +200,8 @@ class Checker:
             for read in reads:
                 self.check_rule("a snapshot never changes", read["result"] == reads[0]["result"], read, reads[0])
                 for tree, changes in trees.items():
+                    if any(changes[0]["start"] < loss["end"] < start for loss in losses):
+                        continue  # The tree's latest changes may be lost.
                     saved = [change["digest"] for change in changes if change["end"] < start and not change["error"]]
                     possible = [change["digest"] for change in changes if change["start"] < end][len(saved):]
                     subject = "the undo window" if name[0] == "@" else "a snapshot"
@@ -197,11 +214,7 @@ class Checker:
             ends, limit = [write["end"] for write in writes], QUOTAS.get(project)
             for index, write in enumerate(writes):
                 if write["error"] == "EDQUOT":
-                    # Unlinked files count until they are freed, which each failover postpones.
-                    has_timed_out = (write["end"] - write["start"] > SPACE_TIMEOUT_SECONDS
-                                     and self.list_faults(write["start"], write["end"]))
-                    self.figures["refusals_for_unlinked_files"] += write["usage"] <= limit
-                    self.check_rule("EDQUOT only above the limit", write["usage"] > limit or has_timed_out, write)
+                    self.check_rule("EDQUOT only above the limit", write["usage"] > limit, write)
                     continue
                 self.check_error(write)
                 period = 24 if self.list_faults(write["start"] - 12, write["end"]) else 3  # 12 s for two leaders.
