@@ -41,17 +41,16 @@ The recovery itself is unchanged: it marks files by the witnessed clocks. A requ
 | The round that found evidence also ended the wait, so a late handoff could be found after S had forgotten its election | Two rounds check, and a third ends the wait |
 | The sets would have refused the rebalancer's router for the store leader's whole term, once it had seen a dropped entry | It keeps no positions. The store's records of moves are its evidence |
 | A leader's last replies could pair a later term with its own index | The term is fixed when the leadership starts |
-| Locks expired while the set refused their renewals. `lock-during-delayed-check` failed on 15 of 20 seeds | That time is no silence |
+| Locks expired while the set refused their renewals. `lock-during-delayed-check` failed on 15 of 20 seeds | The leader is [suspended](bug-wait-for-loss-check-expires-holders.md) |
 
 **A wrong suspicion.** The test once printed "round 6 gave True", which could have meant wrong bytes. It compared the read's result with the content, and that result was `ESHUTDOWN`:
 with a message that tells the two apart, 4 of 4 runs before the fix gave that error in the read of round 6.
 
 **Costs.** Every request and reply grows by a position or more, of about 10 bytes. A command writes one small record for each other set whose position has risen.
 A confirmed set waits about 3 s for the leases of dropped entries, and until every other set has answered. Snapshots from its outage still give `ESTALE` in its slots.
-Positions survive a revival, so a set that repeats terms of its lost history can get a needless recovery at a later confirmation.
+Positions survive a revival, so a set that repeats terms of its lost history can get a [needless recovery](bug-confirmation-after-revival-starts-recovery.md) at a later confirmation.
 
 **Open, by reading.** A leader that learned of a dropped handoff, and lost its leadership before its next command, keeps the redirect until the move is repeated. Its requests for those slots then wait.
-A check that waits for another set for over 5 minutes revokes the write leases of the confirmed set, whose holders then report lost writes.
 
 **Tests.** The two fault tests. The scenarios `confirmation-drops-*` require a recovery after each kind of loss. `power-loss-without-recovery`, `confirmation-drops-local-change` and
 `late-commit-of-dropped-intent` require that none starts, and `confirmation-drops-random-changes` a clean volume if none has. The simulator's random faults no longer accept a recovery after a consent.

@@ -189,6 +189,25 @@ void run_dropped_move(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// Every set answers the check, but the confirmed one cannot deliver its handoff.
+void run_check_with_undelivered_handoff(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation);
+  const Location location = bed.create_file(kRestoredSetId);
+  PacketGate handoffs(simulation, [](const SetPacket& packet) {
+    return packet.is_request(pb::SetRequest::kImportBatch) && packet.request.import_batch().has_handoff();
+  });
+  bed.expect_success(bed.cluster.drain_set(kRestoredSetId), "draining a set");
+  handoffs.expect_packet();
+  simulation.run_for(1s);
+  bed.take_snapshots();
+  bed.confirm_snapshots();
+  simulation.run_for(1min);
+  handoffs.open();
+  expect_true(bed.wait_until_healthy(), "the check has waited for the handoff without a timeout");
+  bed.expect_success(bed.connect_client().client.lookup(location), "a lookup of the moved file");
+  bed.cluster.expect_clean_fsck();
+}
+
 // The commit of a rename arrives after the check, and depends on an intent that the confirmation has dropped.
 void run_late_commit_of_dropped_intent(Simulation& simulation) {
   ConfirmationTestBed bed(simulation);
@@ -365,6 +384,7 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
     {"confirmation-drops-local-change", run_dropped_local_change},
     {"confirmation-drops-random-changes", run_dropped_random_changes},
+    {"check-with-undelivered-handoff", run_check_with_undelivered_handoff},
     {"lock-during-delayed-check", run_lock_during_delayed_check},
     {"late-commit-of-dropped-intent", run_late_commit_of_dropped_intent},
     {"restore-after-dropped-intent", run_restore_after_dropped_intent},

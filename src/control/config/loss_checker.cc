@@ -10,6 +10,8 @@ namespace shoal {
 namespace {
 
 constexpr Duration kRequestTimeout = 5s;
+// For a check that every set answers, but that one of them refuses.
+constexpr Duration kRefusalTimeout = 15s;
 constexpr std::size_t kMaxConcurrentRequestCount = 64;
 
 bool has_recorded(const pb::SetRecord& set, const pb::UncertainElection& election) {
@@ -23,6 +25,15 @@ pb::SetPosition get_log_end(SetId set_id, const pb::UncertainElection& election)
   log_end.set_term(election.last_term());
   log_end.set_index(election.last_index());
   return log_end;
+}
+
+// Of several failures, the one with the greatest rank decides a round.
+enum class FailureRank : std::uint8_t { kNone, kRefusal, kNoAnswer, kLoss };
+
+FailureRank get_failure_rank(ErrorCode code) {
+  if (code == ErrorCode::kOk) return FailureRank::kNone;
+  if (code == ErrorCode::kConflict) return FailureRank::kLoss;
+  return code == ErrorCode::kTimeout ? FailureRank::kNoAnswer : FailureRank::kRefusal;
 }
 
 }  // namespace
@@ -62,7 +73,7 @@ std::vector<SetId> LossChecker::list_initialized_sets() const {
 Task<> LossChecker::run_attempt() {
   spdlog::logger& logger = transport_.get_loop().get_logger();
   const Elections elections = list_elections();
-  const Status verdict = co_await check_sets(elections);
+  const Status verdict = limit_refusals(co_await check_sets(elections));
   const bool needs_recovery = verdict.code() == ErrorCode::kConflict;
   Status status = verdict;
   if (verdict || needs_recovery) status = co_await record_elections(elections, needs_recovery);
@@ -73,6 +84,18 @@ Task<> LossChecker::run_attempt() {
     logger.info("checked set {} for lost changes: {}", fmt::join(std::views::keys(elections), ", "),
                 needs_recovery ? "a recovery is needed: " + verdict.error().message : "none was found");
   }
+}
+
+Status LossChecker::limit_refusals(Status verdict) {
+  if (get_failure_rank(verdict.code()) != FailureRank::kRefusal) {
+    refusal_deadline_.reset();
+    return verdict;
+  }
+  const MonotonicTime now = transport_.get_loop().now();
+  if (!refusal_deadline_) refusal_deadline_ = now + kRefusalTimeout;
+  if (now < *refusal_deadline_) return verdict;
+  refusal_deadline_.reset();
+  return make_error(ErrorCode::kConflict, "the check cannot finish: {}", verdict.error().message);
 }
 
 Task<Status> LossChecker::check_sets(const Elections& elections) {
@@ -114,7 +137,7 @@ Task<Result<Duration>> LossChecker::call_sets(Router& router, std::vector<SetId>
   Result<Duration> result = Duration::zero();
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const Status status = replies[index].get_status();
-    if (!status && result.code() != ErrorCode::kConflict) {
+    if (get_failure_rank(status.code()) > get_failure_rank(result.code())) {
       result = make_error(status.code(), "set {}: {}", set_ids[index], status.error().message);
     } else if (result) {
       result = std::max<Duration>(*result, replies[index].response.cache_lifetime_ms() * 1ms);

@@ -6,7 +6,7 @@
 //
 // 1. Every set logs the log ends of all such elections, and compares its positions with them. From then on
 //    it evicts a client, and ignores a server, that presents a dropped position.
-// 2. If one has evidence of a loss, a recovery starts.
+// 2. If one has evidence of a loss, or all answer and one keeps refusing the check, a recovery starts.
 // 3. Otherwise the waiting sets serve again, once the leases of any dropped entries have expired.
 //
 // The store then records the elections in their SetRecord. Until it has, each leader repeats these steps.
@@ -36,6 +36,8 @@ class LossChecker {
   [[nodiscard]] Elections list_elections() const;
   [[nodiscard]] std::vector<SetId> list_initialized_sets() const;
   Task<> run_attempt();
+  // Returns `verdict`, or kConflict if the refusals of consecutive attempts have reached their timeout.
+  Status limit_refusals(Status verdict);
   // Fails with kConflict if a recovery is needed.
   Task<Status> check_sets(const Elections& elections);
   // Returns the time for which a client may answer calls from its caches.
@@ -47,6 +49,7 @@ class LossChecker {
   const Configuration& configuration_;
   const ServerMonitor& monitor_;
   std::string last_failure_;
+  std::optional<MonotonicTime> refusal_deadline_;
   TaskScope task_;
 };
 

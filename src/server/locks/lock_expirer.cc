@@ -42,8 +42,6 @@ Task<> LockExpirer::scan_periodically() {
 }
 
 bool LockExpirer::is_renewal_delayed(std::string_view key, MonotonicTime start_time, const Scan& scan) const {
-  // A confirmed set refuses renewals until its check, which may evict nobody.
-  if (context_.state.get_identity().has_uncertain_after() && context_.is_awaiting_recovery()) return true;
   if (scan.unrecorded_slots.contains(get_slot(read_big_endian<InodeId>(key, 1)))) return true;
   // Unanswered renewals can fill a connection, so they also delay those of the session's other files.
   const auto session_id = read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));

@@ -93,7 +93,7 @@ Task<Result<pb::MoveStatus>> MoveSender::run_move(const pb::SetRequest& request)
   if (!is_transferred(move) && (!outgoing || outgoing->move().epoch() != move.epoch()))
     co_return ErrorCode::kConflict;
   status.set_transferred(is_transferred(move));
-  status.set_is_handed_off(is_in_phase(pb::MOVE_PHASE_HANDED_OFF) && !transfer_.is_taken_over);
+  status.set_is_handed_off(has_undelivered_handoff());
   status.set_copied_bytes(exported_bytes_ - exported_bytes_at_start_);
   set_status(*status.mutable_last_batch_outcome(), transfer_.last_batch_status);
   co_return status;

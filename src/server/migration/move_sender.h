@@ -27,6 +27,10 @@ class MoveSender {
   // Fails with kUnavailable if `request` names a slot, and a revival may have lost the handoff of any slot.
   [[nodiscard]] Status check_ownership_is_known(const pb::SetRequest& request) const;
 
+  // True if the outgoing move has been handed off, and no reply shows that its destination has taken over.
+  [[nodiscard]] bool has_undelivered_handoff() const {
+    return is_in_phase(pb::MOVE_PHASE_HANDED_OFF) && !transfer_.is_taken_over;
+  }
   [[nodiscard]] std::uint64_t get_exported_bytes() const { return exported_bytes_; }
 
  private:

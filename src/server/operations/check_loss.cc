@@ -50,8 +50,7 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     if (!find_missed_moves(context.state, context.moves, context.layout).moves().empty())
       co_return Error{ErrorCode::kConflict, "it has missed a move"};
     // Only the destination knows if a dropped entry has cancelled that move.
-    if (const auto& outgoing = context.moves.get_outgoing();
-        outgoing && outgoing->phase() == pb::MOVE_PHASE_HANDED_OFF)
+    if (leader.move_sender.has_undelivered_handoff())
       co_return Error{ErrorCode::kWouldBlock, "it must first deliver a handoff"};
   }
   context.positions.add_log_ends(check.log_ends());

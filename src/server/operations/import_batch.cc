@@ -40,7 +40,6 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  const MonotonicTime received_at = leader.context.loop.now();
   std::optional<pb::FileUses> uses;
   if (call.request.has_moved_file_uses()) uses = call.request.moved_file_uses();
   call.request.clear_moved_file_uses();
@@ -53,7 +52,6 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   if (uses) leader.file_uses.import_moved_uses(*uses, batch.move());
   if (uses) leader.watches.import_watches(*uses, batch.move().epoch());
   if (!batch.is_handed_off()) co_return {};
-  leader.context.source_contacts[batch.move().source_set_id()] = {SlotSet(batch.move().slots()), received_at};
   // After a successful reply the source removes its copy, and cannot send it again to a revived set.
   const ReplicationChecker::CheckId check_id(batch.move().source_set_id(), batch.move().epoch());
   co_return co_await leader.replication_checker.wait_for_all_voters(check_id);

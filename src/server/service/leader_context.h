@@ -25,7 +25,10 @@ struct LeaderContext {
 
   // False from a revival until the log records that no other set owns a slot that the state has.
   [[nodiscard]] bool is_ownership_verified();
+  // Also waits while is_suspended.
   Task<> wait_for_verified_ownership();
+  // True from an uncertain election until the end of its check for losses, or the fence of its recovery.
+  [[nodiscard]] bool has_unchecked_election() const;
   // True from a revival until its recovery has fenced every intact set and then this one.
   [[nodiscard]] bool is_awaiting_recovery() const;
   // True until a recovery ends. The set then serves no client, frees no file and copies no slot.
@@ -61,9 +64,12 @@ struct LeaderContext {
   RequestDeadlines deadlines{loop};
   SpaceBudget space_budget;
   RetryIdAllocator retry_ids{loop.generate_random()};
-  // By source: the slots that this set has taken over, and the time of the source's last batch for them.
+  // By source: the slots that this set has taken over, and when the source last redirected clients.
   std::map<SetId, std::pair<SlotSet, MonotonicTime>> source_contacts;
   std::uint64_t verified_revival_version = 0;  // Caches the record for is_ownership_verified.
+  // A suspended leader serves no client and changes no slot's records, so it logs no expiry. It resumes only
+  // for a recovery, which evicts all clients. Otherwise a new SetLeader replaces it, as after a failover.
+  bool is_suspended = has_unchecked_election();
 };
 
 }  // namespace shoal
