@@ -16,5 +16,5 @@ Counting requests and probes instead of bytes, with a limit of 3 s, passed the n
 
 ## Limits
 
-- Any connection but a server's counts, and so does the start of any handshake. If one of them sends bytes every 2 s, but no timely requests, the handover still waits for up to 30 s.
+- Any client's connection counts, and so does [an unfinished handshake](bug-monitoring-keeps-unreachable-leader.md). If one of them sends bytes every 2 s, but no timely requests, the handover still waits for up to 30 s.
 - The simulator's transport is no `ClientInputMonitor`, so simulations do not cover this rule.

@@ -13,10 +13,6 @@ constexpr std::size_t kPayloadOverhead = 64;
 // send queue beyond this multiple of max_queued_bytes fail instead.
 constexpr std::size_t kReplyQueueFactor = 2;
 
-void record_client_input(TransportContext& context, const Peer& peer) {
-  if (peer.role != Role::kServer) context.last_client_input_time = context.loop.now();
-}
-
 }  // namespace
 
 // The callable inside a Responder. It answers exactly once: if it is never called, with kNoResponse.
@@ -90,8 +86,13 @@ std::optional<ConnectionInfo> InboundLink::describe_connection() const {
   return ConnectionInfo{remote_address_, connection_->get_peer_credential()};
 }
 
+MonotonicTime InboundLink::get_last_client_input_time() const {
+  const bool may_be_client = peer_.role != Role::kServer && peer_.role != Role::kAdministrator;
+  return may_be_client ? last_input_time_ : MonotonicTime::min();
+}
+
 void InboundLink::handle_handshake_request() {
-  record_client_input(context_, peer_);
+  last_input_time_ = context_.loop.now();
   owner_.request_handshake(peer_.connection_id);
 }
 
@@ -103,7 +104,7 @@ void InboundLink::release_handshake_slot() {
 
 void InboundLink::handle_established(Role peer_role) {
   peer_.role = peer_role;
-  record_client_input(context_, peer_);
+  last_input_time_ = context_.loop.now();
   if (peer_role != Role::kServer) connection_->limit_io_time();
   release_handshake_slot();
   if (const std::optional<std::size_t> limit = owner_.register_peer(peer_)) {
@@ -152,7 +153,7 @@ void InboundLink::handle_signal(const Frame& frame) {
 
 // The peer's probes may be queued behind its data, so any input is acknowledged once in each interval.
 void InboundLink::handle_bytes_received() {
-  record_client_input(context_, peer_);
+  last_input_time_ = context_.loop.now();
   admission_.record_input(peer_.connection_id);
   if (connection_->get_unsent_size() == 0 &&
       context_.loop.now() - last_send_time_ >= context_.options.keepalive_interval) {

@@ -38,6 +38,8 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   [[nodiscard]] std::optional<ConnectionInfo> describe_connection() const;
   [[nodiscard]] const Address& get_peer_address() const { return remote_address_; }
   [[nodiscard]] MonotonicTime get_accept_time() const { return accept_time_; }
+  // A handshake counts until it shows that the peer is no client.
+  [[nodiscard]] MonotonicTime get_last_client_input_time() const;
 
  private:
   class PendingResponse;
@@ -70,6 +72,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   bool has_received_list_request_ = false;
   bool is_paused_ = false;
   std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
+  MonotonicTime last_input_time_ = MonotonicTime::min();
   MonotonicTime last_send_time_;
   Timer keepalive_timer_;
 };

@@ -113,6 +113,13 @@ void Listener::admit_handshakes() {
   watch_->set_read_enabled(handshake_requests_.empty());
 }
 
+MonotonicTime Listener::get_last_client_input_time() const {
+  MonotonicTime input_time = last_closed_client_input_time_;
+  for (const auto& [connection_id, link] : links_)
+    input_time = std::max(input_time, link->get_last_client_input_time());
+  return input_time;
+}
+
 void Listener::remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) {
   const std::string message = fmt::format("closed the connection from {}: {}", remote_address, error.message);
   if (error.code == ErrorCode::kAccessDenied) {
@@ -124,7 +131,9 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
   unauthenticated_connections_.remove_connection(connection_id);
   started_handshakes_.remove_connection(connection_id);
   client_connection_ids_.erase(connection_id);
-  links_.erase(connection_id);
+  if (const auto link = links_.extract(connection_id))
+    last_closed_client_input_time_ =
+        std::max(last_closed_client_input_time_, link.mapped()->get_last_client_input_time());
   if (context_.on_disconnect) context_.on_disconnect(connection_id);
 }
 

@@ -26,6 +26,7 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   void admit_reply(const Peer& peer, std::size_t size, Promise<bool> is_admitted);
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due);
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const { return admission_->get_statistics(); }
+  [[nodiscard]] MonotonicTime get_last_client_input_time() const;
 
  private:
   void request_handshake(ConnectionId connection_id) override;
@@ -50,6 +51,7 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   Timer admission_timer_;
   const std::shared_ptr<AdmissionController> admission_;  // A Responder refers to it weakly.
   absl::flat_hash_map<ConnectionId, std::shared_ptr<InboundLink>> links_;
+  MonotonicTime last_closed_client_input_time_ = MonotonicTime::min();
   PendingConnections unauthenticated_connections_;
   PendingConnections started_handshakes_;  // Those of unauthenticated_connections_ that have TLS state.
   absl::flat_hash_set<ConnectionId> client_connection_ids_;

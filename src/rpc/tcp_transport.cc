@@ -221,7 +221,8 @@ AdmissionStatistics TcpTransport::get_admission_statistics() const {
 }
 
 std::optional<MonotonicTime> TcpTransport::get_last_client_input_time() const {
-  return state_->context.last_client_input_time;
+  const std::optional<Listener>& listener = state_->listener;
+  return listener ? listener->get_last_client_input_time() : MonotonicTime::min();
 }
 
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }

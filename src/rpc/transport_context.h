@@ -50,7 +50,6 @@ struct TransportContext {
   std::function<Duration()> get_wall_time;
   absl::flat_hash_set<Connection*> established_connections;
   MonotonicTime next_heartbeat_reconnect_time;
-  MonotonicTime last_client_input_time = MonotonicTime::min();  // See Transport.
 
   IoBuffers io_buffers;
   IoScheduler read_scheduler{loop};

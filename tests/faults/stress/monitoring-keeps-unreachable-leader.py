@@ -4,12 +4,6 @@ Promise: a leader that is `unreachable` for its clients "hands over" (docs/admin
 
 Trigger: stress/queue-keeps-unreachable-leader, while an administrator's host, whose link still works, runs
 `shoal counters` twice a second. With --control, it does not.
-
-Cause: c0d0f18b ends the queue's veto only if no connection but a server's has delivered a byte for 2 s
-(record_client_input in inbound_link.cc). An administrator's bytes count, as do any handshake and any one client's bulk
-transfer, although none of them lowers the score of OverloadDetector. So the veto again lasts 30 s.
-
-Fix: count only the bytes of connections that have delivered a late request, and of handshakes in progress for long.
 """
 # Properties: seconds=60
 import ctypes
