@@ -54,5 +54,5 @@ Positions survive a revival, so a set that repeats terms of its lost history can
 
 **Tests.** The two fault tests. The scenarios `confirmation-drops-*` require a recovery after each kind of loss. `power-loss-without-recovery`, `confirmation-drops-local-change` and
 `late-commit-of-dropped-intent` require that none starts, and `confirmation-drops-random-changes` a clean volume if none has. The simulator's random faults no longer accept a recovery after a consent.
-`power-loss-two-return` and `power-loss-marks-intact-files` now request their recovery, since they check what it marks.
+`power-loss-two-return` and the variants `recovery` and `late-recovery` of `power-loss-marks-intact-files` request their recovery, since they check what it marks.
 The tests of restored disks wait for the end of the check before they connect a client. The recovery now starts about 0.1 s later, and evicted that client in 2 of 4 runs of `confirmation-drops-overwrite.inode`.
