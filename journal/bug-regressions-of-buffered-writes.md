@@ -13,5 +13,5 @@ A model that tested those fixes independently found these regressions, the last 
 **Rejected.** A shorter timeout for the survey alone would write through exactly the writes whose own set is down, which buffering should carry through a short outage.
 
 **Costs.** A call that the queue declines is read from the caller's memory twice, and its chunks are written one after another.
-A file does not know its parents, so the library's rename of a directory waits for an unrelated buffered file whose set is down. It does not fail after a loss below the directory.
+A file does not know its parents, so the library's rename of a directory waits for an unrelated buffered file whose set is down.
 A mount's rename of a directory waits for no buffered writes.

@@ -1,6 +1,6 @@
 # A rename published a file that had lost writes, or waited for other files
 
-Covers K2, `repeated-rename-publishes-lost-write`, `hidden-rename-publishes-lost-write`, `outage-blocks-unrelated-directory-rename` and `library-stat-waits-for-unrelated-file`.
+Covers K2, `directory-rename-publishes-lost-write`, `repeated-rename-publishes-lost-write`, `hidden-rename-publishes-lost-write`, `outage-blocks-unrelated-directory-rename` and `library-stat-waits-for-unrelated-file`.
 Models that tested the mount and the library independently found them.
 
 ## How it showed
@@ -23,13 +23,18 @@ Without a node, and always in the library, the call drained the queues of all fi
 `write-behind.md` had rejected a lasting error, because it would block log rotation and the job's next attempt. The next attempt truncates the file, and a rotation that fails says why.
 Resolving the source in the mount alone was tried first. It left the library and the repetition open.
 
-The loss is not recorded in the inode, because the set that would store it may be the one that is down. So another client can still rename the file, and any client its directory.
+The loss is not recorded in the inode, because the set that would store it may be the one that is down. So another client can still rename the file or its directory.
+
+At first the client itself could rename the directory too, as in `program > new/output && mv new published`. A file does not know its parents, so a session with an unreported loss now
+lists the tree below a renamed directory, and fails if it finds such a file. Remembering the directory of each open was rejected: it misses hard links and other clients' moves.
 
 ## Cost
 
 While a session has buffered writes or an unreported loss, each rename looks its source up first.
+With an unreported loss, the rename of a directory also lists its tree: 0.26 s for 2,000 subdirectories on tmpfs. It then needs every set of that tree.
+Removing the file does not end that cost, because the session cannot tell that no link remains without asking the file's set.
 
 ## Tests
 
-The four scripts, and `WritebackErrorsTest.PublicationFailsUntilAReportOrATruncation`. `rename-publishes-lost-buffered-write` required the second rename to succeed, which was the bug.
+The five scripts, and `WritebackErrorsTest.PublicationFailsUntilAReportOrATruncation`. `rename-publishes-lost-buffered-write` required the second rename to succeed, which was the bug.
 It now requires `EIO` from a rename and a link, and their success after an `fsync`.
