@@ -27,3 +27,7 @@
 | `EDQUOT` only above the limit | No exception | |
 | No unexplained error | Each fault permits only its own errnos | Those errnos for the rest of a stream |
 | Snapshots | Those after the recovery are checked. The plan accepts the losses first, so that they are readable | The state of a tree whose changes may be lost |
+
+The plans `faults` and `recovery` each passed once with these rules. One short run of `recovery` reported a file that was no prefix, 2,183 bytes too long.
+An append of that length had given `ETIMEDOUT` and had taken effect, and the workload went on as if it had not. A stream now ends at such an append.
+CTest still runs no plan: too few runs have shown that a short one gives the same verdict under any load.

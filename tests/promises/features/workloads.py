@@ -66,6 +66,8 @@ def write_stream(record, client, path):
         line = run_call("write", lambda: client.write_range(files[0], content, offset), offset=offset,
                         length=len(content))
         offset += line["result"] or 0
+        if line["error"] == "ETIMEDOUT" and flags != CREATE_FLAGS:
+            break  # The append may have taken effect, so the offset of the next one is unknown.
         if (error_count := error_count + bool(line["error"])) > 2:
             break
         if random.random() < 0.5 / write_count:
