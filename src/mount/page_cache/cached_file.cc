@@ -120,13 +120,22 @@ Task<bool> CachedFile::is_executed() {
 }
 
 Task<Result<std::shared_ptr<const void>>> CachedFile::start_execution() {
-  // A change under a page lease recalls no lesser permit, and only a recall can be refused.
-  SHOAL_CO_TRY(
-      co_await file_.client.get_watches().acquire_page_permit(file_.inode_id, pb::PagePermit::ALL_PAGES));
-  // The attributes can lack this mount's own writes.
-  if (file_.may_have_changed || file_.attributes.version == 0) {
-    SHOAL_CO_ASSIGN(const Attributes attributes, co_await file_.client.get_attributes(file_.inode_id));
-    add_attributes(attributes);
+  const auto acquire_permit_and_attributes = [this]() -> Task<Status> {
+    // A change under a page lease recalls no lesser permit, and only a recall can be refused.
+    SHOAL_CO_TRY(
+        co_await file_.client.get_watches().acquire_page_permit(file_.inode_id, pb::PagePermit::ALL_PAGES));
+    // The attributes can lack this mount's own writes.
+    if (file_.may_have_changed || file_.attributes.version == 0) {
+      SHOAL_CO_ASSIGN(const Attributes attributes, co_await file_.client.get_attributes(file_.inode_id));
+      add_attributes(attributes);
+    }
+    co_return {};
+  };
+  SHOAL_CO_TRY(co_await acquire_permit_and_attributes());
+  if (file_.attributes.has_writable_pages) {
+    // The writeback of earlier stores advances write_time, so this first recalls every page.
+    SHOAL_CO_TRY(to_status(co_await file_.lease->pin_pages(get_pages(0), PageLease::Purpose::kAccess)));
+    SHOAL_CO_TRY(co_await acquire_permit_and_attributes());
   }
   if (file_.has_outdated_execution()) co_await wait_for_ended_executions();
   if (file_.has_outdated_execution())
