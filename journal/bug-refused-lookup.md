@@ -24,6 +24,8 @@ After such a lookup, that user's `fstat` of an earlier descriptor of the file gi
 The first guess was that refusing them needs a new inspection of callers. But such a call sends no GETATTR for its target either, so each GETATTR of a directory in it checks a search.
 The mount already reads the call's registers for that request, to refuse `chdir`, and now refuses these calls in the same way (`squashed-root-probes-cached-name`).
 
+Before Linux 6.6, `statx` with an empty mask does send a GETATTR for its target. It got a spurious `EACCES` for a directory that the caller may not search, so the rule now applies to it only from protocol 7.39 on.
+
 That leaves calls whose flags the mount does not know: `openat2` (the variant `openat2`, expected to fail on those kernels), `io_uring`, and callers that it may not trace. Errors that precede every request, such as `ENOTDIR`, also show that a name exists.
 
 **Tests.** `refused-lookup-gives-eintr-for-good`, and on Linux 6.12 and 6.18 `refused-lookup-unhashes-open-files` and `squashed-root-uses-cached-name`.

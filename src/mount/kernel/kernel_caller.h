@@ -55,6 +55,8 @@ class KernelCaller {
   // Older kernels unhash a dentry, and detach its mounts, if its revalidation gives EACCES. Linux 7.3 has
   // protocol 7.46.
   [[nodiscard]] bool keeps_refused_dentry() const { return features_.protocol_minor >= 46; }
+  // Before Linux 6.6, which has protocol 7.39, statx with an empty mask sends a GETATTR for its target.
+  [[nodiscard]] bool skips_empty_statx() const { return features_.protocol_minor >= 39; }
   // Without the flag, the kernel ignores FUSE_EXPIRE_ONLY, and would detach the mounts below the dentry.
   // Protocol 7.38 can have the flag, but cached dentries are untested there.
   [[nodiscard]] bool can_expire_entries() const {

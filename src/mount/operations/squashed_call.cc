@@ -46,8 +46,9 @@ Task<Status> check_squashed_call(EventLoop& loop, KernelCaller& kernel, const Re
     co_return check_access(caller, inode, is_root ? get_max_unrequested_access(inode.mode) : 0);
   }
   const std::optional<AccessCall> access = parse_access_call(*call);
-  const Status status =
-      check_access(caller, inode, access ? access->access_mask : get_required_access(*call, inode.mode));
+  const Status status = check_access(
+      caller, inode,
+      access ? access->access_mask : get_required_access(*call, inode.mode, kernel.skips_empty_statx()));
   if (status || !access || !S_ISDIR(inode.mode)) co_return status;
   // The mask does not apply to a directory that the path only passes through.
   const auto target = std::make_shared<FileId>();

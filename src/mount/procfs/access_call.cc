@@ -20,11 +20,12 @@ int get_open_access(std::uint64_t flags) {
 
 // True if each GETATTR of a directory in `call` checks for search permission. These calls can end without
 // another request that could be refused: on older kernels, the LOOKUP of a cached name has to succeed.
-bool only_searches_directories(const SystemCall& call) {
+bool only_searches_directories(const SystemCall& call, bool skips_empty_statx) {
   if (const std::optional<AccessCall> status = parse_stat_call(call)) {
     const bool requests_fields =
         call.number != SYS_statx || (call.arguments[3] & (STATX_BASIC_STATS | STATX_BTIME)) != 0;
-    return (status->flags & AT_STATX_SYNC_TYPE) == AT_STATX_DONT_SYNC || !requests_fields;
+    return (status->flags & AT_STATX_SYNC_TYPE) == AT_STATX_DONT_SYNC ||
+           (skips_empty_statx && !requests_fields);
   }
   switch (call.number) {
 #ifdef SYS_open
@@ -129,8 +130,8 @@ bool uses_io_uring(const SystemCall& call) {
   return call.is_io_uring_worker || call.number == SYS_io_uring_enter;
 }
 
-int get_required_access(const SystemCall& call, std::uint32_t mode) {
-  if (S_ISDIR(mode)) return only_searches_directories(call) ? X_OK : 0;
+int get_required_access(const SystemCall& call, std::uint32_t mode, bool skips_empty_statx) {
+  if (S_ISDIR(mode)) return only_searches_directories(call, skips_empty_statx) ? X_OK : 0;
   const int max_access = get_max_unrequested_access(mode);
   switch (call.number) {
 #ifdef SYS_open

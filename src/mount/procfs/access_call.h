@@ -31,7 +31,7 @@ bool adds_watch(const SystemCall& call);
 // Such a call can perform any operation.
 bool uses_io_uring(const SystemCall& call);
 // Returns the permissions that `call` needs on every inode of the type in `mode` that it checks.
-int get_required_access(const SystemCall& call, std::uint32_t mode);
+int get_required_access(const SystemCall& call, std::uint32_t mode, bool skips_empty_statx);
 // Returns all permissions that a call can use on such an inode without a further request.
 int get_max_unrequested_access(std::uint32_t mode);
 
