@@ -11,6 +11,9 @@ The holder's own term is unchanged. A proxy's lease does not replace such a watc
 
 **Cost.** A dead mount that had pages of a large file delays its changes by that time. Each mount that has such pages needs a watch at the file's owner.
 
+A model that tested the fix independently measured that wait after `shoal clients evict` too (29 s for 8 GiB), and after a mount's exit under a live mapping. The command had printed that the leases were free.
+The wait is needed, because an evicted mount may be stopped, so the message now names it.
+
 ## Rejected
 
 | Option | Why not |

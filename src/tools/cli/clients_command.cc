@@ -64,7 +64,10 @@ Task<Status> run_eviction(const AdminContext& context, EvictionOptions options) 
   if (context.prints_json) {
     print_json({{"id", id_text}, {"evicted", true}});
   } else {
-    fmt::print("Evicted client {}. Its locks and leases are free.\n", id_text);
+    fmt::print(
+        "Evicted client {}. Its locks are free. A change of a large file that it had mapped or cached can "
+        "still wait up to 30 s.\n",
+        id_text);
   }
   co_return {};
 }
