@@ -10,12 +10,16 @@ up to 298 of 2,000 mappings on the host kept their old content.
 **Tests.** The script is a race, and passed on the faulty code on a loaded machine. `mount-exits-before-page-removal` forces it by pausing the watchdog.
 
 **Not fixed:** the variant `kill`. `SIGKILL` to process 1 ends every process that could act (`zap_pid_ns_processes`), and `fuse_abort_conn` drops no pages.
-A first process that only forks and waits would cover a crash or an OOM kill of the serving process, but not that signal. It is not built.
+A kill of the cgroup does the same. For these two triggers no fix exists inside the container.
 
-These ways around it were examined, from the kernel's source:
+A model that reviewed this argument found a third trigger, from reading: a crash or an OOM kill of the serving process alone, while it is process 1. Its exit kills the watchdog too.
+That one **has a fix left to try**: a first process that only forks and waits, for the serving process and for its watchdog. It is not built.
+
+These ways around the first two were examined, from the kernel's source:
 
 | Option | Obstacle |
 |---|---|
-| A watchdog outside the namespace | `pidns_install` admits only the caller's own namespace and its descendants |
+| A watchdog that the mount starts outside the namespace | `pidns_install` admits only the caller's own namespace and its descendants |
+| An optional watchdog on the host, which receives the FUSE descriptor through a Unix socket | None in the kernel, but the operator has to run it outside the container. Not tried |
 | Servers that wait for the pages | No process is left to report their removal, so the file could never be written again |
 | No pages on a mount in a PID namespace | It could run no program. A kill of the mount's cgroup has the same effect on the host anyway |
