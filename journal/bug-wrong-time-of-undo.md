@@ -24,9 +24,26 @@ Abseil's time zones were no option: they do not read a POSIX rule from `TZ`. `Ti
 
 **Cause.** Clocks that were an hour behind for a minute skip that hour when they are corrected. Its times mapped to the skipped epochs, so every time of the last hour read the state at the correction.
 
-**Fix.** If a jump ahead returns the clock to within 15 s of where it would be without an earlier setback, the skipped times are mapped by the mark before that setback.
-Timestamps continue through a setback, so that gives the true time. A downtime of just the setback's length is taken for such a jump too; a time then selects its occurrence before the setback.
+**Fix.** If a recorded jump ahead (see below) returns the clock to within 15 s of where it would be without an earlier setback, the skipped times are mapped by the mark before that setback.
+Timestamps continue through a setback, so that gives the true time.
 
-**Not fixed** (the variant `initial`). If the clocks were already behind when the window began, the marks are the same as after a downtime, or after right clocks that have just jumped ahead.
-The time then reads a later state, as does one that the slow clocks have shown, which selects its last occurrence. A mark that tells a jump under one leader from a downtime would
-allow a refusal, but that would also refuse the whole window after every forward step of a right clock. It was not built.
+**Not fixed** (the variant `initial`). If the clocks were already behind when the window began, the marks are the same as after right clocks that have just jumped ahead.
+The time then reads a later state, as does one that the slow clocks have shown, which selects its last occurrence. Refusing the times of every recorded jump would
+also refuse the whole window after every forward step of a right clock.
+
+## `time-of-downtime-reads-earlier-state`
+
+A regression of the previous fix, found by a model that tested it independently. Clocks were 36 s ahead and were corrected. After a later downtime of 36 s, a time in it restored the state of 36 s earlier.
+
+**Cause.** The fix took every gap of the setback's length for its correction. The marks did not tell a jump from a downtime.
+
+**Fix.** A tick now has either all the monotonic time since the previous one, or 0: after a change of leader, a pause of over 5 s or a failed proposal.
+If the clock has jumped ahead during a complete tick, and no slot has arrived, the catalog gets two marks: one without drift, and one after the jump. Only commands of version 4 add the first.
+Only such a jump can count as a correction. Any other gap of over 15 s after a setback is ambiguous for the setback's length, whatever its own length, and those times are refused.
+
+**Rejected.**
+
+- Reading a gap with a change of leader as a downtime, as the finder proposed. A restart often corrects a slow clock, and leaves the same marks. The script therefore accepts the refusal.
+- Refusing without the record. The hour before a setback of an hour could then not be selected.
+
+**Costs.** A failover keeps history 5 s longer, and each jump ahead takes one more mark.

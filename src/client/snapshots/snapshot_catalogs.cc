@@ -56,16 +56,37 @@ bool is_skipped(const pb::SnapshotCatalog& catalog, int mark_index, Timestamp ti
   return timestamp > mark.timestamp() + (catalog.marks(mark_index + 1).uptime() - mark.uptime());
 }
 
-// True if the clock was set back before the mark, and has returned to its former time at the next one.
-bool is_corrected_setback(const pb::SnapshotCatalog& catalog, int mark_index) {
+// True if the home has recorded that it was running while its clock jumped from the mark to the next one.
+// Only such a mark has no drift from its predecessor.
+bool is_recorded_jump(const pb::SnapshotCatalog& catalog, int mark_index) {
+  if (mark_index == 0) return false;
+  const pb::ClockMark& mark = catalog.marks(mark_index);
+  const pb::ClockMark& previous_mark = catalog.marks(mark_index - 1);
+  return mark.clock_offset() == previous_mark.clock_offset() &&
+         get_skipped_time(mark) == get_skipped_time(previous_mark);
+}
+
+// True if the gap after the mark can have skipped `time` in correcting an earlier setback of the clock.
+bool may_correct_setback(const pb::SnapshotCatalog& catalog, int mark_index, Duration time) {
+  const Duration skipped_time = get_skipped_time(catalog.marks(mark_index));
+  const pb::ClockMark& next_mark = catalog.marks(mark_index + 1);
+  return get_skipped_time(next_mark) > skipped_time + kSkippedTimeTolerance &&
+         std::any_of(catalog.marks().begin(), catalog.marks().begin() + mark_index,
+                     [&](const pb::ClockMark& earlier_mark) {
+                       return get_skipped_time(earlier_mark) > skipped_time + kSkippedTimeTolerance &&
+                              time < get_skipped_time(earlier_mark) + Duration(next_mark.uptime());
+                     });
+}
+
+// Returns the index of the mark before a setback that a recorded jump after `mark_index` has undone.
+std::optional<int> find_restored_mark(const pb::SnapshotCatalog& catalog, int mark_index) {
+  if (!is_recorded_jump(catalog, mark_index)) return std::nullopt;
   const Duration corrected_time = get_skipped_time(catalog.marks(mark_index + 1));
-  return get_skipped_time(catalog.marks(mark_index)) < corrected_time - 2 * kSkippedTimeTolerance &&
-         std::any_of(
-             catalog.marks().begin(), catalog.marks().begin() + mark_index,
-             [&](const pb::ClockMark& earlier_mark) {
-               return std::chrono::abs(get_skipped_time(earlier_mark) - corrected_time) <=
-                      kSkippedTimeTolerance;
-             });
+  for (int index = mark_index - 1; index >= 0; --index) {
+    if (std::chrono::abs(get_skipped_time(catalog.marks(index)) - corrected_time) <= kSkippedTimeTolerance)
+      return index;
+  }
+  return std::nullopt;
 }
 
 // Between two marks, the home was down or its clock jumped ahead. The epochs in between are those of the
@@ -92,19 +113,28 @@ Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int
     const Timestamp timestamp = time + mark.clock_offset();
     if (timestamp < mark.timestamp() || timestamp < get_epoch_end(catalog.horizon())) continue;
     if (!is_skipped(catalog, index, timestamp)) return get_snapshot_epoch(timestamp) - 1;
-    if (!is_corrected_jump(catalog, index)) {
-      // The timestamps have continued through the setback, so the mark before it maps the time.
-      if (is_corrected_setback(catalog, index)) continue;
-      return get_snapshot_epoch(timestamp) - 1;
-    }
     const pb::ClockMark& next_mark = catalog.marks(index + 1);
-    return make_error(
-        ErrorCode::kOutOfRange,
-        "the servers' clocks skipped {}: they jumped from {} to {}, and were set back later. Select the time "
-        "that they showed",
-        format_file_time(time),
-        format_file_time((get_skipped_time(mark) + Duration(next_mark.uptime())).count()),
-        format_file_time(static_cast<std::int64_t>(next_mark.timestamp() - next_mark.clock_offset())));
+    const std::string gap_start =
+        format_file_time((get_skipped_time(mark) + Duration(next_mark.uptime())).count());
+    const std::string gap_end =
+        format_file_time(static_cast<std::int64_t>(next_mark.timestamp() - next_mark.clock_offset()));
+    if (is_corrected_jump(catalog, index)) {
+      return make_error(ErrorCode::kOutOfRange,
+                        "the servers' clocks skipped {}: they jumped from {} to {}, and were set back later. "
+                        "Select the time that they showed",
+                        format_file_time(time), gap_start, gap_end);
+    }
+    if (!may_correct_setback(catalog, index, Duration(time))) return get_snapshot_epoch(timestamp) - 1;
+    const std::optional<int> restored_index = find_restored_mark(catalog, index);
+    if (!restored_index) {
+      return make_error(
+          ErrorCode::kOutOfRange,
+          "{} is ambiguous: the servers' clocks had been set back, and from {} to {} the project's "
+          "home was down or they jumped ahead. Select a time outside that range",
+          format_file_time(time), gap_start, gap_end);
+    }
+    // The timestamps have continued through the setback, so the search resumes at the mark before it.
+    index = *restored_index + 1;
   }
   return make_error(ErrorCode::kOutOfRange, "{} is before the undo window, which starts at {}",
                     format_file_time(time), format_file_time(get_undo_window_start(catalog)));

@@ -25,14 +25,19 @@ CatalogTicker::CatalogTicker(LeaderContext& context) : context_(context) {
 }
 
 // Time without a leader, or with a paused one, is not counted, which only keeps history longer.
+// A tick has either all the time since the previous one, or 0, so a catalog can tell a jump from a downtime.
 Task<> CatalogTicker::log_ticks() {
+  // A catalog that is created later needs no earlier tick.
+  bool is_previous_tick_logged = !context_.is_fenced() && list_ticking_catalogs(context_.state).empty();
   for (MonotonicTime tick_time = context_.loop.now();;) {
     co_await sleep_for(context_.loop, kTickPeriod);
     const Duration elapsed_time = context_.loop.now() - std::exchange(tick_time, context_.loop.now());
+    const bool is_continuous = is_previous_tick_logged && elapsed_time <= 2 * kTickPeriod;
+    is_previous_tick_logged = !context_.is_fenced();
     if (context_.is_fenced() || list_ticking_catalogs(context_.state).empty()) continue;
     pb::SetCommand command;
-    command.set_advance_catalogs(std::min(elapsed_time, 2 * kTickPeriod).count());
-    static_cast<void>(co_await context_.propose(command));
+    command.set_advance_catalogs(is_continuous ? elapsed_time.count() : 0);
+    is_previous_tick_logged = static_cast<bool>(to_status((co_await context_.propose(command)).outcome()));
   }
 }
 

@@ -61,10 +61,21 @@ Timestamp extrapolate_clock(const pb::ClockMark& mark, std::int64_t uptime) {
   return mark.timestamp() + (uptime - mark.uptime());
 }
 
-void advance_horizon(const SetState& state, pb::SnapshotCatalog& catalog) {
+// `elapsed_time` is 0 if the time since the previous tick is unknown.
+void advance_horizon(const SetState& state, pb::SnapshotCatalog& catalog, Duration elapsed_time) {
   if (catalog.undo_window() == 0) return;
-  const pb::ClockMark& last_mark = *catalog.marks().rbegin();
-  const Duration drift(state.get_clock() - extrapolate_clock(last_mark, catalog.uptime()));
+  pb::ClockMark last_mark = *catalog.marks().rbegin();
+  const Timestamp expected_clock = extrapolate_clock(last_mark, catalog.uptime());
+  const Duration drift(state.get_clock() - expected_clock);
+  // No tick covers the time of a catalog's move between sets.
+  const bool may_have_moved = state.get_identity().last_acquired_at() >=
+                              expected_clock - Duration(elapsed_time + kMaxClockDrift).count();
+  if (state.command_version >= 4 && drift > kMaxClockDrift && elapsed_time != 0s && !may_have_moved) {
+    // A mark without drift records that the clock has jumped to the next mark while the home was running.
+    last_mark.set_uptime(catalog.uptime());
+    last_mark.set_timestamp(expected_clock);
+    *catalog.add_marks() = last_mark;
+  }
   if (std::chrono::abs(drift) > kMaxClockDrift ||
       last_mark.clock_offset() != state.get_counters().clock_offset())
     add_mark(state, catalog);
@@ -182,7 +193,7 @@ Status advance_catalogs(SetState& state, Duration elapsed_time) {
   for (pb::SnapshotCatalog& catalog : catalogs) {
     if (!needs_ticks(catalog)) continue;
     catalog.set_uptime(catalog.uptime() + elapsed_time.count());
-    advance_horizon(state, catalog);
+    advance_horizon(state, catalog, elapsed_time);
     for (const pb::SnapshotSchedule& schedule : catalog.schedules()) run_schedule(state, catalog, schedule);
     if (has_policy(catalog) ||
         Duration(catalog.uptime() - catalog.changed_uptime()) < kEmptyCatalogLifetime) {

@@ -1,0 +1,52 @@
+"""`shoal cp --at` restores no outdated state for a time at which the project's home was down.
+
+Promise: "`--at` reads the last 10 s boundary at or before that time" (docs/snapshots.md).
+
+Trigger: the servers' clocks are ahead, and are corrected. At any later time in the undo window, the home is down for
+as long as that error, within 15 s. The selected time is in that downtime, and no clock has shown it before. It may
+be refused as ambiguous, but not with --control, where the clocks are always right.
+"""
+# Properties: seconds=100
+import os
+import time
+
+from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, require, run_shoal, run_test, write_file
+from harness.processes import make_faketime_prefix
+
+OFFSET_PATH = TEST_DIRECTORY + "/offset"
+CLOCK_ERROR_SECONDS = DOWNTIME_SECONDS = 36
+
+
+def set_clock_offset(seconds):
+    write_file(OFFSET_PATH + ".new", f"{seconds:+d}\n".encode())
+    os.rename(OFFSET_PATH + ".new", OFFSET_PATH)
+
+
+def check_promise():
+    set_clock_offset(0 if IS_CONTROL else CLOCK_ERROR_SECONDS)
+    prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
+    cluster = Cluster("60s")
+    cluster.create_volume(3, get_prefix=lambda node: prefix)
+    cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")
+    path = cluster.mount_volume() + "/genomes/samples"
+    write_file(path, b"old")
+    set_clock_offset(0)
+    time.sleep(CLOCK_ERROR_SECONDS + 4)
+    write_file(path, b"new")
+    selected_time = int(time.time()) + 15
+    time.sleep(2)
+
+    cluster.stop_nodes(*cluster.server_names)
+    time.sleep(DOWNTIME_SECONDS)
+    for name in cluster.server_names:
+        cluster[name].start()
+    require(cluster.get_leader(), "the set has no leader after its restart")
+    time.sleep(12)
+    result = run_shoal("cp", "--at", f"@{selected_time}", path, copy_path := TEST_DIRECTORY + "/copy", check=False)
+    if result.returncode != 0:
+        is_refused = not IS_CONTROL and "is ambiguous" in result.stderr and not os.path.exists(copy_path)
+        return not is_refused and f"--at failed: {result.stderr}"
+    return (restored := read_file(copy_path)) != b"new" and f"--at 15 s after the write of b'new' restored {restored}"
+
+
+run_test(check_promise)
