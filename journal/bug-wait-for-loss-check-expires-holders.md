@@ -27,3 +27,4 @@ This also keeps the write leases, which a wait of over 5 minutes revoked by read
 **Same mistake.** A leader [without a witness lease](bug-missing-witness-expires-locks.md) also refuses its clients.
 
 **Tests.** The four fault tests, and the scenario `lock-during-delayed-check`.
+In 1 of 2 runs, `waiting-source-expires-locks` waited for minutes: its competing client had missed the move too, and sent its lock to the waiting source. It now tries that lock once before the outage.

@@ -167,6 +167,10 @@ void Replica::report_inconsistency(const Error& error) {
   if (node_->leader) node_->leader->report_inconsistency(error.message);
 }
 
+void Replica::resign_leadership() {
+  if (node_->leader) node_->resign(std::nullopt);
+}
+
 Future<Result<std::any>> Replica::propose_empty_entry() {
   return propose_entry(*node_, {.kind = static_cast<std::uint8_t>(raft::EntryKind::kEmpty)},
                        Urgency::kImmediate, MonotonicTime::max());

@@ -109,6 +109,7 @@ class Replica final : public ReplicatedLog {
   Task<Status> confirm_leadership() override;
   Task<Status> confirm_writes(std::uint64_t previous_index, WriteQuorum quorum) override;
   void report_inconsistency(const Error& error) override;
+  void resign_leadership() override;
   [[nodiscard]] std::uint64_t get_term() const override;
   std::uint64_t get_agreed_time_ns() override;
   [[nodiscard]] Address get_leader_address() const override;

@@ -25,7 +25,7 @@ struct LeaderContext {
 
   // False from a revival until the log records that no other set owns a slot that the state has.
   [[nodiscard]] bool is_ownership_verified();
-  // Also waits while is_suspended.
+  // Also waits while is_suspended or has_lost_witness.
   Task<> wait_for_verified_ownership();
   // True from an uncertain election until the end of its check for losses, or the fence of its recovery.
   [[nodiscard]] bool has_unchecked_election() const;
@@ -70,6 +70,8 @@ struct LeaderContext {
   // A suspended leader serves no client and changes no slot's records, so it logs no expiry. It resumes only
   // for a recovery, which evicts all clients. Otherwise a new SetLeader replaces it, as after a failover.
   bool is_suspended = has_unchecked_election();
+  // Such a leader logs no expiry either, and never serves a client again. See WitnessLease.
+  bool has_lost_witness = false;
 };
 
 }  // namespace shoal

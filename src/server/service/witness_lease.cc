@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kRenewalAge = 5s;
 constexpr Duration kRoundPeriod = 250ms;
 constexpr std::size_t kWitnessCountPerRound = 4;
+// A new leader needs some time for its first witness. Every grace period exceeds these rounds.
+constexpr int kMaxLapsedRoundCount = 4;
 
 }  // namespace
 
@@ -16,15 +18,28 @@ MonotonicTime WitnessLease::get_confirmation_time() const {
   return context_.layout.get_confirmation_time(context_.state.get_incarnation().id());
 }
 
-bool WitnessLease::is_valid() const {
+bool WitnessLease::has_witness() const {
   if (finished_recovery_version_ > context_.state.get_incarnation().version()) return false;
   const MonotonicTime min_time = context_.loop.now() - kWitnessLeaseTerm;
   return get_confirmation_time() > min_time || context_.log.get_unanimous_round_time() > min_time;
 }
 
+void WitnessLease::check_for_lapse() {
+  // A recovery needs the leader's proposals, and evicts all clients.
+  if (!has_witness() && !context_.is_fenced() && context_.state.is_initialized()) {
+    if (!context_.has_lost_witness) context_.has_lost_witness = ++lapsed_round_count_ > kMaxLapsedRoundCount;
+    return;
+  }
+  lapsed_round_count_ = 0;
+  if (!context_.has_lost_witness) return;
+  context_.loop.get_logger().info("resigning after a period without a witness, to restart all grace periods");
+  context_.log.resign_leadership();
+}
+
 Task<> WitnessLease::renew_periodically() {
   // Each set starts with its successors, which spreads the requests.
   for (std::size_t index = context_.state.get_set_id();; co_await sleep_for(context_.loop, kRoundPeriod)) {
+    check_for_lapse();
     if (get_confirmation_time() > context_.loop.now() - kRenewalAge) continue;
     if (last_witness_id_ != kNoSet) {
       tasks_.spawn(ask_witness(std::exchange(last_witness_id_, kNoSet)));

@@ -77,6 +77,8 @@ def check_locks():
     stopped_member.stop()  # The move then stays unrecorded.
     require_within(lambda: cluster.locate_path(directory)["inode"]["set_id"] == destination_id, 30, "the takeover")
     other_files = [other_client.open_file(paths[0] + ".lock", os.O_RDWR)]
+    # The root's set can resolve the whole path, so only this request makes the client learn of the move.
+    require(library.lock_file(other_files[0], fcntl.F_WRLCK, 0) == -errno.EAGAIN, "the held lock was not refused")
     cluster.stop_nodes(*(node.name for node in source_nodes + cluster.list_store_members()))
     stopped_member.start()
     mount.end_partition()
