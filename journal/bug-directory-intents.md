@@ -6,7 +6,7 @@ A model that tested the namespace independently found these scripts, which are a
 |---|---|---|
 | `stat-misses-rmdir-in-outage` | One stalled intent let `stat` bypass all others, also committed ones | It bypasses only intents that are stalled themselves |
 | `outage-blocks-ancestors`, `stat-starved-by-intents` | The `hold_parent` intent on an ancestor blocked its `stat`, listing and `chmod` | That intent changes nothing, so it blocks only the steps of transactions. Entries before command version 2 are applied as before |
-| `stat-starved-by-intents` with `--rmdir` | New shared holders passed an exclusive waiter | A new intent queues behind that waiter, unless the waiter depends on a recovery |
+| `stat-starved-by-intents` with `--rmdir` | New shared holders passed an exclusive waiter | A new intent queues behind that waiter, unless the waiter depends on a [stalled recovery](bug-purge-starves-rename.md) |
 
 A model that tested these fixes independently found two regressions:
 

@@ -60,6 +60,11 @@ bool RequestGate::is_acquiring(const pb::SetRequest& request) const {
   return context_.state.get_slot_map().get_max_epoch(get_request_slots(request)) < request.slot_epoch();
 }
 
+bool RequestGate::is_recovery_stalled(TransactionId transaction_id) const {
+  const auto recovery = recovering_.find(transaction_id);
+  return recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge;
+}
+
 std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, Blocker blocker) const {
   if (blocker.transaction == nullptr) return blocker;
   if (request.has_prepare() && resolving_.contains(get_transaction_id(*blocker.transaction)))
@@ -69,9 +74,7 @@ std::optional<Blocker> RequestGate::apply_bypass(const pb::SetRequest& request, 
   // recovered blocks only its own name.
   for (const pb::Intent* intent :
        context_.state.transactions.list_holding_intents(make_inode_key(request.get_attributes()))) {
-    const auto recovery = recovering_.find(get_transaction_id(intent->transaction()));
-    const bool is_stalled =
-        recovery != recovering_.end() && context_.loop.now() - recovery->second >= kStalledRecoveryAge;
+    const bool is_stalled = is_recovery_stalled(get_transaction_id(intent->transaction()));
     const pb::EntryName* name = find_entry_name(intent->step());
     const bool locks_parent = name != nullptr && name->directory_id() == request.get_attributes();
     if (is_hold_step(intent->step()) || (is_stalled && locks_parent)) continue;
@@ -85,7 +88,7 @@ bool RequestGate::may_pass_waiters(const std::string& key, const pb::Transaction
   return std::ranges::any_of(
       context_.state.transactions.list_holding_intents(key), [&](const pb::Intent* intent) {
         const TransactionId holder_id = get_transaction_id(intent->transaction());
-        return holder_id == get_transaction_id(transaction) || recovering_.contains(holder_id);
+        return holder_id == get_transaction_id(transaction) || is_recovery_stalled(holder_id);
       });
 }
 

@@ -46,9 +46,10 @@ class RequestGate {
   Result<Duration> handle_blocker(const pb::SetRequest& request, const Blocker& blocker,
                                   MonotonicTime start_time);
   [[nodiscard]] bool is_acquiring(const pb::SetRequest& request) const;
+  [[nodiscard]] bool is_recovery_stalled(TransactionId transaction_id) const;
   // Returns `blocker`, or if `request` may bypass it, another one or none.
   [[nodiscard]] std::optional<Blocker> apply_bypass(const pb::SetRequest& request, Blocker blocker) const;
-  // True if a waiter for the lock on `key` waits for `transaction` or for a recovery.
+  // True if a waiter for the lock on `key` waits for `transaction` or for a stalled recovery.
   [[nodiscard]] bool may_pass_waiters(const std::string& key, const pb::Transaction& transaction) const;
   void start_recovery(const pb::Transaction& transaction);
   Task<> recover(pb::Transaction transaction);
