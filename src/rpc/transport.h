@@ -39,6 +39,7 @@ enum class Service : std::uint8_t {
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
 // Until a connection for kBulk is open, its calls to Service::kSet use that of kDefault if it is idle.
 // kStream is for calls with the content of large files. The peer cannot push over its connection.
+// kHeartbeat also carries the renewals and probes that would wait behind the data on kDefault.
 enum class Channel : std::uint8_t { kDefault, kBulk, kHeartbeat, kStream };
 constexpr std::size_t kChannelCount = static_cast<std::size_t>(Channel::kStream) + 1;
 
@@ -131,7 +132,7 @@ class Transport {
   // poll.
   virtual bool try_defer_reply(const Peer& /*peer*/, const Promise<bool>& /*is_due*/) { return false; }
   [[nodiscard]] virtual AdmissionStatistics get_admission_statistics() const { return {}; }
-  // When the last bytes arrived on an accepted connection that is not known to be a server's. Handshakes and
+  // When the last bytes arrived on an accepted connection that may be a client's. Handshakes and
   // partial messages count. A transport of whole messages returns no value.
   [[nodiscard]] virtual std::optional<MonotonicTime> get_last_client_input_time() const {
     return std::nullopt;
