@@ -58,7 +58,7 @@ check_with_clang_tidy() {
   # clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
   list_files "${sources[@]}" |
     xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$directory" 2>&1 |
-    sed -E '/^[0-9]+ warnings? generated\.$/d'
+    sed --unbuffered -E '/^[0-9]+ warnings? generated\.$/d'
 }
 
 sources=('*.cc')
