@@ -81,7 +81,7 @@ A client's load on a set falls while that set answers late, so the set recovers 
 | A direct renewal beside a relayed one | None for 2 s, if the set's last direct answer took 0.3 s | |
 
 A client's request states when it should arrive, on the leader's clock, and for a successor in the set's wall time. If most requests of several sessions are 150 ms late for 0.3 s, the leader has a *queue*, and does not hand over as `unreachable` unless no byte of a client has arrived for 2 s.
-If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence, and the grace period of open unlinked files starts again. That ends after 8 timely requests, or 15 s without a late one.
+If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence, but for these the delay is at most the time since the last timely request. The grace period of open unlinked files, and the retention of their uses, start again. That ends after 8 timely requests, or 15 s without a late one.
 
 ## Directories
 

@@ -51,8 +51,8 @@ std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& cont
   return slots_by_epoch;
 }
 
-FileUseLog::FileUseLog(LeaderContext& context, Transport& transport)
-    : context_(context), transport_(transport), expired_at_(context.loop.now()) {
+FileUseLog::FileUseLog(LeaderContext& context, Transport& transport, const OverloadDetector& overload)
+    : context_(context), transport_(transport), overload_(overload), expired_at_(context.loop.now()) {
   add_gap(context.state.get_owned_slots(), kTermStartEpoch);
   handle_applied_command();
   tasks_.spawn(expire_uses());
@@ -154,7 +154,8 @@ std::optional<pb::FileUses> FileUseLog::export_uses(const SlotSet& slots, SetId 
   if (uses_.size() == kMaxUseCount || context_.loop.now() - expired_at_ > kMaxPause) return std::nullopt;
   // Ages are lower bounds, and exclude the transfer. So nothing expires earlier at the successor.
   const auto get_age_ms = [this](MonotonicTime time) {
-    return static_cast<std::uint32_t>(std::max(expired_at_ - time, Duration::zero()) / 1ms);
+    const Duration age = expired_at_ - std::max(time, overloaded_at_);
+    return static_cast<std::uint32_t>(std::max(age, Duration::zero()) / 1ms);
   };
   pb::FileUses exported;
   for (const Gap& gap : gaps_) {
@@ -231,6 +232,8 @@ Task<> FileUseLog::expire_uses() {
     if (now - std::exchange(expired_at_, now) > kMaxPause || context_.deadlines.has_overdue_proposal())
       mark_loss();
     add_unrecorded_move_gaps();
+    if (overload_.is_overloaded()) overloaded_at_ = now;
+    if (now <= overloaded_at_ + kUseRetention) continue;
     while (!uses_.empty() && now - uses_.front().end_time > kUseRetention) uses_.pop_front();
     std::erase_if(gaps_, [&](const Gap& gap) { return now - gap.time > kUseRetention; });
     absl::erase_if(reports_, [&](const auto& report) {

@@ -16,6 +16,7 @@
 
 #include "server/gc/move_source_prober.h"
 #include "server/service/leader_context.h"
+#include "server/service/overload_detector.h"
 
 namespace shoal {
 
@@ -32,7 +33,7 @@ std::map<std::uint64_t, SlotSet> find_unrecorded_slots(const LeaderContext& cont
 
 class FileUseLog {
  public:
-  FileUseLog(LeaderContext& context, Transport& transport);
+  FileUseLog(LeaderContext& context, Transport& transport, const OverloadDetector& overload);
 
   // Records the files that `request` renews or `response` describes.
   void record_reply(ConnectionId connection_id, const pb::SetRequest& request,
@@ -91,11 +92,14 @@ class FileUseLog {
 
   LeaderContext& context_;
   Transport& transport_;
+  const OverloadDetector& overload_;
   std::uint64_t unknown_session_id_ = context_.loop.generate_random();
   std::deque<FileUse> uses_;
   std::array<FileUse, 512> recent_uses_{};                     // Direct-mapped, to skip repetitions.
   absl::flat_hash_map<std::uint64_t, SessionReport> reports_;  // By session.
   MonotonicTime expired_at_;
+  // An overload delays renewals, so the age of a record counts from the last overload at the earliest.
+  MonotonicTime overloaded_at_ = MonotonicTime::min();
   std::vector<Gap> gaps_;
   std::map<std::uint64_t, MonotonicTime> unrecorded_since_;  // By the epoch of a finished move to this set.
   // Both are as of the last call of handle_applied_command that found new slots.

@@ -7,6 +7,7 @@ namespace {
 
 // A period ends after this many timely requests in a row.
 constexpr int kMaxScore = 8;
+constexpr Duration kMaxTimelyDelay = 1s;
 // A dead client's locks and leases must expire even if the overload never ends.
 constexpr Duration kMaxRenewalInterval = 4min;
 // A renewal passes the queue on a connection that its sender then closes, twice in a handshake, and again.
@@ -25,7 +26,7 @@ Duration compute_queued_renewal_interval(Duration queue_delay) {
 OverloadDetector::OverloadDetector(const LeaderContext& context)
     : context_(context),
       queue_({.max_timely_delay = 150ms, .min_duration = 300ms, .retention = 30s}),
-      overload_({.max_timely_delay = 1s, .min_duration = 2s, .retention = 15s}) {}
+      overload_({.max_timely_delay = kMaxTimelyDelay, .min_duration = 2s, .retention = 15s}) {}
 
 void OverloadDetector::record_request(const pb::SetRequest& request) {
   const pb::LeaderTime& expected_time = request.expected_arrival_time();
@@ -43,6 +44,7 @@ void OverloadDetector::record_request(const pb::SetRequest& request) {
     period->record_request(session_id, delay, MonotonicTime(Duration(time.time_ns())));
   max_delay_ = std::max(max_delay_, delay);
   last_expected_time_ = context_.loop.now() - delay;
+  if (delay <= kMaxTimelyDelay) last_timely_time_ = context_.loop.now();
 }
 
 Duration OverloadDetector::take_max_delay() {
@@ -53,7 +55,9 @@ Duration OverloadDetector::take_max_delay() {
 
 Duration OverloadDetector::get_max_live_silence() const {
   const Duration delay = std::max(overload_.get_peak_delay(), context_.loop.now() - last_expected_time_);
-  return is_overloaded() ? compute_queued_renewal_interval(delay) : Duration::zero();
+  // A shared queue was empty when the last timely request passed. A longer delay is its sender's own backlog.
+  const Duration shared_delay = std::min(delay, context_.loop.now() - last_timely_time_);
+  return is_overloaded() ? compute_queued_renewal_interval(shared_delay) : Duration::zero();
 }
 
 void OverloadDetector::LatePeriod::record_request(std::uint64_t session_id, Duration delay,

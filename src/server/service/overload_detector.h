@@ -60,7 +60,8 @@ class OverloadDetector {
   LatePeriod queue_;
   LatePeriod overload_;
   Duration max_delay_{};
-  MonotonicTime last_expected_time_;  // When the last request would have arrived without a queue.
+  MonotonicTime last_expected_time_;              // When the last request would have arrived without a queue.
+  MonotonicTime last_timely_time_ = start_time_;  // When the last request arrived that was not late.
 };
 
 }  // namespace shoal

@@ -70,10 +70,10 @@ class SetLeader {
   ProjectHome project_home{context};
   ProjectReporter project_reporter{context};
   QuotaGate quota_gate{context, project_reporter};
+  OverloadDetector overload{context};
   FileUseLog file_uses;
   LeaseLog lease_log{context};
   WatchTable watches;
-  OverloadDetector overload{context};
   WriteLeaseRecaller write_leases;
   LeaseManager leases;
   LeaseProxy proxy;
