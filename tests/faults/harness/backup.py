@@ -11,7 +11,7 @@ SCRIPT_PATH = TEST_DIRECTORY + "/backup-project"
 
 
 def start_backup(cluster, project="/genomes", directory=BACKUP_DIRECTORY, client_config=None, wrapper_directory=None,
-                 **options):
+                 prefix=(), **options):
     """The commands in `wrapper_directory` take precedence. `options` are those of subprocess.Popen."""
     if not os.path.exists(SCRIPT_PATH):
         page = (SUITE_DIRECTORY / "../../docs/backup.md").read_text()
@@ -19,7 +19,7 @@ def start_backup(cluster, project="/genomes", directory=BACKUP_DIRECTORY, client
     path = ":".join(filter(None, [wrapper_directory, os.path.dirname(SHOAL), os.environ["PATH"]]))
     environment = dict(os.environ, PATH=path, SHOAL_ADMIN_CONFIG=cluster.admin_config, TMPDIR=TEST_DIRECTORY)
     arguments = SCRIPT_PATH, client_config or cluster.client_config, project, directory
-    return subprocess.Popen(["/bin/bash", *arguments], env=environment, **options)
+    return subprocess.Popen([*prefix, "/bin/bash", *arguments], env=environment, **options)
 
 
 def run_backup(cluster, project="/genomes"):
