@@ -27,9 +27,13 @@ Abseil's time zones were no option: they do not read a POSIX rule from `TZ`. `Ti
 **Fix.** If a recorded jump ahead (see below) returns the clock to within 15 s of where it would be without an earlier setback, the skipped times are mapped by the mark before that setback.
 Timestamps continue through a setback, so that gives the true time.
 
-**Not fixed** (the variant `initial`). If the clocks were already behind when the window began, the marks are the same as after right clocks that have just jumped ahead.
-The time then reads a later state, as does one that the slow clocks have shown, which selects its last occurrence. Refusing the times of every recorded jump would
-also refuse the whole window after every forward step of a right clock.
+**The variant `initial`.** If the clocks were already behind when the window began, the marks are the same as after right clocks that have just jumped ahead.
+The two need states that differ by the jump, so no answer is safe. A time that a recorded jump of over 15 s has skipped is now refused, unless the rule above maps it.
+It used to read the state at the jump, which is right in neither case. The times that the clocks showed stay readable. The variant accepts the refusal.
+
+**Not fixed** (the variant `restart`). If such clocks are corrected during a restart or a change of leader, the servers' records equal those after a downtime of that length,
+for which the later state is the right one. Refusing it would take every outage of a project's home out of its undo window. A time that the slow clocks showed
+cannot be told from one of right clocks either, since no server has seen the true time.
 
 ## `time-of-downtime-reads-earlier-state`
 

@@ -124,8 +124,18 @@ Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int
                         "Select the time that they showed",
                         format_file_time(time), gap_start, gap_end);
     }
-    if (!may_correct_setback(catalog, index, Duration(time))) return get_snapshot_epoch(timestamp) - 1;
-    const std::optional<int> restored_index = find_restored_mark(catalog, index);
+    const bool may_be_correction = may_correct_setback(catalog, index, Duration(time));
+    const std::optional<int> restored_index =
+        may_be_correction ? find_restored_mark(catalog, index) : std::nullopt;
+    // The clocks were behind before the jump or are ahead since, and the marks do not show which.
+    if (!restored_index && is_recorded_jump(catalog, index) &&
+        get_skipped_time(next_mark) > get_skipped_time(mark) + kSkippedTimeTolerance) {
+      return make_error(ErrorCode::kOutOfRange,
+                        "{} is ambiguous: the servers' clocks skipped it in a jump from {} to {}. Select the "
+                        "time that they showed",
+                        format_file_time(time), gap_start, gap_end);
+    }
+    if (!may_be_correction) return get_snapshot_epoch(timestamp) - 1;
     if (!restored_index) {
       return make_error(
           ErrorCode::kOutOfRange,
