@@ -43,6 +43,5 @@ so the differences are within the noise, and the figures only exclude a large co
 
 ## Not done
 
-- An inode that changes between a transaction's commit and its late resolution lacks that step in the snapshots between the two. Names, content and link counts are exact, but its times are not.
 - Snapshot reads go to leaders, one request for each inode. They use neither batches nor other members.
 - The size of a history is no metric.

@@ -55,8 +55,10 @@ void VersioningStore::record_late_change(std::string_view key, const pb::Inode& 
   const Result<pb::Inode> previous = get_record_or_default<pb::Inode>(store_, key);
   if (!previous) return;
   const std::uint32_t difference = next.attributes().link_count() - previous->attributes().link_count();
-  if (difference != 0)
-    correct_link_counts(store_, retentions_, key, retentions_.get_change_epoch(), difference);
+  if (difference == 0) return;
+  correct_versions(store_, retentions_, key, retentions_.get_change_epoch(), [&](pb::Attributes& attributes) {
+    attributes.set_link_count(attributes.link_count() + difference);
+  });
 }
 
 void VersioningStore::remove(std::string_view key) {

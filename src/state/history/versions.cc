@@ -138,8 +138,8 @@ void add_blob_version(Store& store, const VersionName& name, SnapshotEpoch begin
     index_version(store, name, begin_epoch, store.get_blob_size(**location));
 }
 
-void correct_link_counts(Store& store, const RetentionTable& retentions, std::string_view inode_key,
-                         SnapshotEpoch epoch, std::uint32_t difference) {
+void correct_versions(Store& store, const RetentionTable& retentions, std::string_view inode_key,
+                      SnapshotEpoch epoch, absl::FunctionRef<void(pb::Attributes&)> correct) {
   std::vector<std::pair<SnapshotEpoch, pb::Inode>> versions;
   const auto add_version = [&](std::string_view key, std::string_view value) {
     versions.emplace_back(parse_end_epoch(key), parse_record<pb::Inode>(value));
@@ -161,7 +161,7 @@ void correct_link_counts(Store& store, const RetentionTable& retentions, std::st
     remove_version(store, name, *info);
     add_if_needed(epoch);
     inode.set_snapshot_epoch(std::max(epoch, inode.snapshot_epoch()));
-    inode.mutable_attributes()->set_link_count(inode.attributes().link_count() + difference);
+    correct(*inode.mutable_attributes());
     add_if_needed(end_epoch);
   }
 }

@@ -40,10 +40,10 @@ void add_record_version(Store& store, const VersionName& name, SnapshotEpoch beg
                         std::string_view value);
 void add_blob_version(Store& store, const VersionName& name, SnapshotEpoch begin_epoch);
 
-// Adds `difference` to the link count in the inode's versions from `epoch` on, and splits the one that has
-// earlier epochs too. It ignores a failed read.
-void correct_link_counts(Store& store, const RetentionTable& retentions, std::string_view inode_key,
-                         SnapshotEpoch epoch, std::uint32_t difference);
+// Applies `correct` to the inode's versions from `epoch` on, and splits the one that has earlier epochs too.
+// It ignores a failed read.
+void correct_versions(Store& store, const RetentionTable& retentions, std::string_view inode_key,
+                      SnapshotEpoch epoch, absl::FunctionRef<void(pb::Attributes&)> correct);
 
 // Returns the size of the blob that an index record lists.
 std::uint64_t get_listed_blob_size(std::string_view index_key, const pb::VersionInfo& info);

@@ -1,6 +1,7 @@
 // The check of a set's history, and the space that versions are charged.
 #include <gmock/gmock.h>
 
+#include "protocol/inode_version.h"
 #include "server/admission/space_cost.h"
 #include "state/history/snapshot_view.h"
 #include "state/history/versions.h"
@@ -109,6 +110,38 @@ TEST_F(HistoryTest, LateResolutionCorrectsTheLinkCountOfLaterVersions) {
     link_counts.push_back(inode->value_or(pb::Inode()).attributes().link_count());
   }
   EXPECT_THAT(link_counts, testing::ElementsAre(1, 1, 2, 2, 2));
+  EXPECT_THAT(list_faults(), IsEmpty());
+}
+
+TEST_F(HistoryTest, LateResolutionCorrectsTheTimesOfLaterVersions) {
+  ASSERT_TRUE(set_.call("prepare {{ transaction {{ session_id: 1 sequence: 1 }} step {{ add_link: {} }} }}",
+                        inode_id_)
+                  .get_status());
+  ASSERT_TRUE(set_.call("prepare {{ transaction {{ session_id: 1 sequence: 1 }} step_index: 1 step {{ "
+                        "insert_entry {{ name {{ directory_id: 1 name: 'link' }} "
+                        "entry {{ inode_id: {} file_type: {} }} }} }} }}",
+                        inode_id_, S_IFREG)
+                  .get_status());
+  set_.apply(
+      parse_command(fmt::format("request {{ clock: {} }} raise_clock {{}}", get_epoch_end(kFirstEpoch + 3))));
+  set_.write_first_chunk(inode_id_, 0, "new");
+  set_.create_file("later");
+  const Timestamp committed_at = get_epoch_end(kFirstEpoch + 1);
+  set_.apply(parse_command(
+      fmt::format("version: 4 request {{ resolve {{ resolutions {{ session_id: 1 sequence: 1 committed: true "
+                  "timestamp: {} }} }} }}",
+                  committed_at)));
+  const auto get_attributes = [&](InodeId inode_id, SnapshotEpoch epoch) {
+    return SnapshotView(set_.get_state(), {0, epoch}).find_inode(inode_id)->value().attributes();
+  };
+  // The raised clock has an offset, so only the timestamps behind the file times differ.
+  EXPECT_LT(get_inode_version(get_attributes(inode_id_, kFirstEpoch + 1)), committed_at);
+  EXPECT_LT(get_attributes(kRootInodeId, kFirstEpoch + 1).directory().modified_at(), committed_at);
+  for (const SnapshotEpoch epoch : {kFirstEpoch + 2, kFirstEpoch + 3}) {
+    EXPECT_EQ(get_inode_version(get_attributes(inode_id_, epoch)), committed_at);
+    EXPECT_EQ(get_inode_version(get_attributes(kRootInodeId, epoch)), committed_at);
+    EXPECT_EQ(get_attributes(kRootInodeId, epoch).directory().modified_at(), committed_at);
+  }
   EXPECT_THAT(list_faults(), IsEmpty());
 }
 
