@@ -3,6 +3,7 @@
 
 #include "base/common/escape.h"
 #include "client/client.h"
+#include "client/file_status.h"
 #include "client/session.h"
 
 namespace shoal {
@@ -84,6 +85,8 @@ Task<Result<Capacity>> Client::get_capacity(InodeId inode_id) {
   const Result<pb::ProjectStatus> status = co_await get_recent_project(*this, *session_, inode->project_id);
   if (status.code() == ErrorCode::kNotFound) co_return capacity;
   SHOAL_CO_TRY(status);
+  // A limit of bytes does not limit the inodes.
+  capacity.max_inode_count = to_statvfs(capacity).f_files;
   pb::VolumeUsage& usage = capacity.usage;
   if (status->project().has_max_bytes()) {
     const std::uint64_t free_bytes =

@@ -83,6 +83,12 @@ def check_project_mount(cluster, root, project):
 
 
 def check_quota(cluster, root):
+    cluster.run_checked("project", "create", "/bytes-only", "--max-bytes", "4KiB")
+    write_file(root + "/bytes-only/full", bytes(4096))
+    free_counts = [os.statvfs(path).f_ffree for path in (root + "/bytes-only", root)]
+    # Other tests change the free space of the servers' file system.
+    expect_equal(f"the similarity of {free_counts=}", free_counts[0] > free_counts[1] / 2, True)
+    os.unlink(root + "/bytes-only/full")
     cluster.run_checked("project", "create", "/limited", "--max-bytes", "8MiB", "--max-files", "4")
     project = cluster.mount_volume(options="project=/limited")
     write_file(project + "/large", bytes(5 * MIB))
