@@ -13,6 +13,8 @@ never opened the file. No option guards that call.
 | rclone's SFTP backend | The protected file is still deleted |
 | The same with `sftp-server -P remove`, so that the process for uploads cannot remove files; nginx would send deletions to another | The protected file survives. But an upload with a wrong `Content-MD5` then leaves its corrupt content under the key, where readers cannot detect it |
 | Debian's rclone 1.75.2, whose upstream source has the fix | Debian's build has no `serve s3`. The newest build available for testing that has it is conda-forge's 1.73.3 |
+| Preloading a library, as for listings, that refuses the removal | Not built. rclone does not call the C library, and `PutObject` closes the file before the removal, so a refused removal leaves the corrupt content as above |
+| Uploading into a staging directory, and renaming afterwards | Not built. The signature covers the path, and nginx can run no step between a successful reply and the client |
 | Another gateway | Neither Debian nor conda-forge has versitygw or S3Proxy |
 
 **Next step.** In the source of rclone 1.75.2, `PutObject` writes to a temporary name and renames it. Once such a build can be tested, require it and delete the marker.

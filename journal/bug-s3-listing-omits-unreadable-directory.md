@@ -18,4 +18,8 @@ request if that one does. A change of the mode between the two requests escapes 
 **Costs.** Each read lists its directories twice: 20 small `GET` requests took 1.3 s instead of 0.6 s on a loaded machine. The second process logs a broken pipe for a large `GET`, because nginx
 reads only the headers. One private directory fails every recursive listing that includes it.
 
-**Still open: the variant `unsearchable`.** With the mode 0744, the directory opens and each `lstat` fails. Both backends skip such entries. The variant is expected to fail.
+**The variant `unsearchable`.** With the mode 0744, the directory opens and each `lstat` fails. Both backends skip such entries.
+`sftp-server` now preloads [the library of the Samba recipe](bug-samba-listing-omits-names-during-outage.md), which ends it, so the check fails with a lost connection.
+
+**Still open.** rclone makes its system calls without the C library, so the first process cannot preload it. If the mount dies after the check and during that process's
+last directory, it omits the remaining names (from reading). No test forces that moment.

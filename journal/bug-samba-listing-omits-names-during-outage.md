@@ -17,8 +17,15 @@ striped file until it loses its leadership, so after about 250 fences of that fi
 **Tests.** The script takes the mount's timeout from the page. It now ends `smbclient` after its timeout of 120 s, which counts as a failed listing: the client would
 otherwise outlast the harness's limit for a command.
 
-**Still open: `samba-listing-omits-names-after-mount-dies`.** Found by the model that made this fix. If the mount is killed while the listing waits, the same function
+## `samba-listing-omits-names-after-mount-dies`
+
+Found by the model that made this fix. If the mount is killed while the listing waits, the same function
 skips every remaining name, and Samba answers `NT_STATUS_NO_SUCH_FILE`. An eviction should do the same (from reading). Stopping Samba when the mount exits would only race
 with the reply. The script gives the same answer with the module `dirsort`, which reads all names when the directory is opened, and with `smbd async dosmode`
-and without the `stat` cache. The source of Samba 4.25.4 skips such entries too. A VFS module cannot return the error either, because that function discards it. A fix needs a
-change to Samba, or a module of our own that ends the `smbd` process; neither was tried.
+and without the `stat` cache. The source of Samba 4.25.4 skips such entries too. A VFS module cannot return the error either, because that function discards it.
+
+**Fix.** `smbd` preloads a library whose `readdir` reports the end of a directory only if a forced `statx` in it succeeds, and otherwise ends the process.
+A mount's death and its eviction are final, so every name that they made Samba skip is followed by a failed check. Wrapping `stat` and `open` instead would miss
+Samba's direct `openat2`. Holding `/dev/fuse` open so that calls block cannot work: the watchdog fails them.
+
+**Costs.** The gateway's host needs a C compiler once. Each listing takes one more request. A failed check ends the client's connection, also for a directory that it may read but not search.

@@ -33,6 +33,7 @@ SMB_CLIENT_COMMAND = ["smbclient", "//gateway/runs", "--user=ann%password", "--t
 
 def read_documented_block(first_line_prefix):
     page = (pathlib.Path(__file__).parents[3] / "docs/gateways.md").read_text()
+    page = page.replace("/usr/local/lib", TEST_DIRECTORY)
     return re.search(f"```\\w+\n({re.escape(first_line_prefix)}.*?)```", page, re.DOTALL)[1]
 
 
@@ -49,7 +50,10 @@ def mount_gateway_volume(cluster):
 
 
 def prepare_host(directory, served_path):
-    """Adds the user ann and the host name gateway, and binds `directory` to `served_path`, which is below /mnt."""
+    """Adds the user ann, the host name gateway and the preloaded library, and binds `directory` to `served_path`,
+    which is below /mnt."""
+    write_file(TEST_DIRECTORY + "/check_listing.c", read_documented_block("#define _GNU_SOURCE").encode())
+    run_command("sh", "-c", read_documented_block("cc "), cwd=TEST_DIRECTORY)
     append_to_system_file("/etc/passwd", f"ann:x:{USER_ID}:{USER_ID}::/nonexistent:/bin/false")
     append_to_system_file("/etc/hosts", "127.0.0.1 gateway " + socket.gethostname())
     run_command("mount", "-t", "tmpfs", "tmpfs", "/mnt")
@@ -73,7 +77,8 @@ def start_samba(share_directory):
     run_command("mkdir", "/run/samba", "/var/lib/samba/private")
     write_file("/etc/samba/smb.conf", read_documented_block("[global]").encode())
     run_command("smbpasswd", "-s", "-a", "ann", input="password\npassword\n")
-    start_server(["smbd", "--foreground", "--debug-stdout"], 445)
+    assignment = read_documented_block("[Service]").partition("Environment=")[2].strip()
+    start_server(["env", assignment, "smbd", "--foreground", "--debug-stdout"], 445)
 
 
 def start_nginx():
