@@ -210,7 +210,52 @@ void run_disconnect_during_stalled_update(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// A leader's batch omits a file with a large ACL, so the search asks for that file again after the rename.
+void run_search_beside_rename(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
+  Client& client = test_bed.get_client();
+  const InodeId parent_id = test_bed.create_unrecorded_directory();
+  const InodeId directory_id =
+      expect_value(simulation.run_task(client.create({parent_id, "runs"}, {.mode = S_IFDIR | 0700})), "mkdir")
+          .inode_id;
+  NewFile file{.access_acl = std::string(200, 'a')};
+  expect_value(simulation.run_task(client.create({directory_id, "partial"}, std::move(file))), "create");
+
+  const ClientConnection searcher = test_bed.connect_client("searcher");
+  const Caller caller;
+  const Attributes parent =
+      expect_value(simulation.run_task(searcher.client.get_attributes(parent_id)), "stat");
+  const tree::VolumeLocation location{searcher.client, caller, parent, "runs"};
+  std::size_t match_count = 0;
+  tree::FileSearch search;
+  search.report_file = [&](std::string_view /*path*/, const Attributes& /*match*/) { ++match_count; };
+  search.flush_reports = []() -> Task<> { co_return; };
+  tree::Progress progress{.report_error = [](const std::string& path, const Error& error) {
+    expect_true(false, "the search failed: path={} error={}", path, error.to_string());
+  }};
+  std::optional<Status> status;
+  const auto run_search = [&]() -> Task<> {
+    status = co_await tree::search_tree(location, location.name, search, progress);
+  };
+  {
+    PacketGate gate(simulation, [](const SetPacket& packet) {
+      return packet.is_request(pb::SetRequest::kGetManyAttributes);
+    });
+    searcher.machine.get_process().spawn(run_search());
+    gate.expect_packet();
+    const Status renamed = to_status(simulation.run_task(
+        client.rename({directory_id, "partial"}, {directory_id, "final"}, RenameMode::kReplace)));
+    expect_true(static_cast<bool>(renamed), "the rename failed");
+    gate.release();
+  }
+  expect_true(simulation.run_until([&] { return status.has_value(); }, 1min) && *status,
+              "the search did not succeed");
+  expect_true(match_count == 1, "the renamed file has match_count={}", match_count);
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{
+    {"search-beside-rename", run_search_beside_rename},
     {"purge-beside-changes", run_purge_beside_changes},
     {"disconnect-during-stalled-update", run_disconnect_during_stalled_update}};
 
