@@ -13,5 +13,9 @@ The entries that were already committed, here those of 1,024 concurrent removals
 
 The peaks after the removal are now 78 to 81 MiB on the followers, and 116 to 128 MiB on the leader.
 
-**Open** (the variant `copy`). `shoal cp` of the same files still raises the servers from 67 to between 142 and 223 MiB; it was 215 to 270. From reading: attribute values travel inside requests and replies,
-and admission counts only payloads, so those of 1,024 concurrent files are all in memory. Sending them as payloads would end that, and was not built. A bound in `shoal cp` would not cover many clients.
+**The variant `copy`** (partly open). `shoal cp` of the same files had 1,024 values in flight, inside requests and replies, which admission did not count.
+A value of over 4 KiB now travels as a payload, and the leader logs it as before. The reply with an inode's attributes is admitted by the record's size.
+`large-attributes-bypass-admission` tests both. A large attribute can therefore wait behind bulk transfers.
+
+The highest peak of a run fell from between 233 and 271 MiB (3 runs) to between 123 and 159 MiB (14 runs), from 46 MiB when idle. That is within the script's limit of 174 MiB,
+but twice the specified growth, on the followers too, for an unknown reason. So the marker stays. Reads of a snapshot's inodes and a walk's batches are still not admitted.

@@ -82,7 +82,7 @@ The client then resumes its own renewals.
 
 ## Limits
 
-- The budget covers file content and listings. Other requests are limited only [for each connection](wire-protocol.md#flow-control).
+- The budget covers file content, listings, and the large extended attributes of one live inode. Other requests are limited only [for each connection](wire-protocol.md#flow-control).
 - A client whose transfers wait on its bulk or stream connection still sends a renewal every 4 s.
 - A deferred renewal can keep an unlinked file that its client has closed meanwhile, until the deferral ends.
 - During a rebuild the log is retained up to 2/3 of the usable space, or an eighth of the capacity if that is more. Once clients have written a quarter of

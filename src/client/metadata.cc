@@ -157,10 +157,18 @@ Task<Status> Client::set_extended_attribute(InodeId inode_id, std::string name,
   pb::SetExtendedAttribute& update = *request.mutable_set_extended_attribute();
   update.set_inode_id(inode_id);
   update.set_name(std::move(name));
-  if (value) update.set_value(*std::move(value));
+  // Only payloads wait for the server's admission budget.
+  std::vector<Bytes> payloads;
+  if (value && value->size() > kFileBlockSize) {
+    payloads.emplace_back(*std::move(value));
+  } else if (value) {
+    update.set_value(*std::move(value));
+  }
   update.set_must_exist(mode == ExtendedAttributeMode::kReplace);
   update.set_must_not_exist(mode == ExtendedAttributeMode::kCreate);
-  co_return (co_await session_->call_mutation(get_slot(inode_id), std::move(request))).get_status();
+  const SetReply reply =
+      co_await session_->call_mutation(get_slot(inode_id), std::move(request), std::move(payloads));
+  co_return reply.get_status();
 }
 
 }  // namespace shoal

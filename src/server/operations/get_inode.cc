@@ -13,6 +13,12 @@ void add_reads(const pb::SetRequest& request, const SetState& /*state*/, ReadSet
   reads.inode_access = {.inode_id = request.get_inode()};
 }
 
+Result<std::size_t> estimate_size(const pb::SetRequest& request, SetState& state) {
+  SHOAL_ASSIGN(const std::optional<std::string_view> record,
+               state.store.find(make_inode_key(request.get_inode())));
+  return record ? record->size() : 0;
+}
+
 Status read_state(const pb::SetRequest& request, const ReadContext& context) {
   SHOAL_ASSIGN(*context.response.mutable_inode(), get_inode(context.state, request.get_inode()));
   // Their ids would let a read-only client act for other sessions.
@@ -29,6 +35,7 @@ constinit const Operation kGetInodeOperation{
     .roles = kReaderRoles,
     .get_slot = get_request_slot,
     .add_reads = add_reads,
+    .estimate_reply_size = estimate_size,
     .read = read_state,
     .serve = serve_read,
 };

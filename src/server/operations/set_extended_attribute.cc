@@ -1,4 +1,5 @@
 // Sets or removes one extended attribute.
+#include "protocol/payload_checksum.h"
 #include "protocol/protocol_limits.h"
 #include "server/admission/field_validation.h"
 #include "server/service/operation_list.h"
@@ -12,8 +13,9 @@ Slot get_request_slot(const pb::SetRequest& request) {
   return get_slot(request.set_extended_attribute().inode_id());
 }
 
-Status validate_fields(const pb::SetRequest& request, const ValidationContext& /*context*/) {
-  return validate_limit("extended_attribute_size", request.set_extended_attribute().ByteSizeLong(),
+Status validate_fields(const pb::SetRequest& request, const ValidationContext& context) {
+  return validate_limit("extended_attribute_size",
+                        request.set_extended_attribute().ByteSizeLong() + context.get_payload_size(),
                         2 * kMaxExtendedAttributeBytes);
 }
 
@@ -41,6 +43,16 @@ void classify_space(const pb::SetRequest& request, const SpaceContext& context, 
   cost.space_class = SpaceClass::kPartialRemoval;
 }
 
+// A large value arrives as the payload, and is logged as a field.
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  if (!call.payloads.empty()) {
+    SHOAL_CO_TRY(verify_payload_checksum(call.request, call.payloads));
+    call.request.mutable_set_extended_attribute()->set_value(std::string(call.payloads.front().view()));
+    call.payloads.clear();
+  }
+  co_return co_await serve_mutation(leader, call);
+}
+
 }  // namespace
 
 constinit const Operation kSetExtendedAttributeOperation{
@@ -48,11 +60,12 @@ constinit const Operation kSetExtendedAttributeOperation{
     .roles = kWriterRoles,
     .get_slot = get_request_slot,
     .needs_retry_id = true,
+    .size_class = SizeClass::kContent,
     .validate = validate_fields,
     .add_reads = add_reads,
     .classify_space = classify_space,
     .apply = apply_request,
-    .serve = serve_mutation,
+    .serve = serve_request,
 };
 
 }  // namespace shoal
