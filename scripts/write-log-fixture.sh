@@ -46,6 +46,14 @@ kill_servers() {
   for number in "$@"; do kill_processes "$(<"cluster/servers/server-$number/pid")"; done
 }
 
+# Usage: retain_whole_log PAUSED_NUMBER OTHER_NUMBER OTHER_NUMBER
+# A set trims the entries that a paused member has acknowledged, but a new leader knows of none.
+retain_whole_log() {
+  kill -STOP "$(<"cluster/servers/server-$1/pid")"
+  kill_servers "${@:2}"
+  "$shoal" cluster up cluster
+}
+
 revive_second_set() {
   kill_servers 5 6
   rm -r cluster/servers/server-{5,6}/data
@@ -62,8 +70,7 @@ revive_second_set() {
 run_workload() { python3 "$REPOSITORY_ROOT/tests/compatibility/log_workload.py" mount-{1,2}/"$1"; }
 
 "$shoal" cluster up cluster --servers 3 --widening-threshold 16 --replacement-delay 1h
-# A set retains its whole log for a paused member.
-kill -STOP "$(<cluster/servers/server-3/pid)"
+retain_whole_log 3 1 2
 mkdir mount-{1,2}
 mount_volume
 run_workload before-move
@@ -71,7 +78,7 @@ run_workload before-move
 "$shoal" rebalance wait --config cluster/admin.toml
 unmount_volume
 revive_second_set
-kill -STOP "$(<cluster/servers/server-6/pid)"
+retain_whole_log 6 4 5
 mount_volume
 run_workload after-revival
 echo appended | tee --append mount-1/before-move/{small,striped,wide/*} >/dev/null
@@ -93,6 +100,6 @@ size=$(stat --format=%s fixture.tar.xz)
 # The test replays every file of that directory. It fails if a server has trimmed its log.
 cp fixture.tar.xz "$unverified_path"
 "$BUILD_DIRECTORY/bin/compatibility_test" --gtest_filter='*LogReplayTest*' ||
-  exit_with_error "LogReplayTest failed, so $fixture_path is unchanged; if a log was trimmed, run the script again"
+  exit_with_error "LogReplayTest failed, so $fixture_path is unchanged"
 mv "$unverified_path" "$fixture_path"
 echo "Wrote $fixture_path ($size bytes)"
