@@ -12,12 +12,14 @@ from harness import TEST_DIRECTORY, Client, Library
 RECORD_DIRECTORY = TEST_DIRECTORY + "/records"
 STOP_PATH = TEST_DIRECTORY + "/stop"
 SHORT_TIMEOUT_CLIENTS = ["m3", "l1"]
+LIGHT_LOAD_PATH = TEST_DIRECTORY + "/light-load"  # If it exists, the workers pause after each call.
 
 
 class Record:
     """Appends one JSON object for each call. Times are those of time.time()."""
 
-    def __init__(self, name):
+    def __init__(self, name, has_pauses=False):
+        self.has_pauses = has_pauses
         os.makedirs(RECORD_DIRECTORY, exist_ok=True)
         self.descriptor = os.open(f"{RECORD_DIRECTORY}/{name}.jsonl", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
 
@@ -33,6 +35,8 @@ class Record:
             line |= dict(error=errno.errorcode[error.errno], message=error.strerror)
         line["end"] = time.time()
         self.add_line(**line)
+        if self.has_pauses:
+            time.sleep(min(0.02 + 8 * (line["end"] - line["start"]), 1))
         return line
 
 

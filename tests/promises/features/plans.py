@@ -9,13 +9,14 @@ import sys
 import time
 
 import workloads
-from clients import RECORD_DIRECTORY, SHORT_TIMEOUT_CLIENTS, STOP_PATH, Record, connect_client, get_config_path
-from clients import use_file
+from clients import LIGHT_LOAD_PATH, RECORD_DIRECTORY, SHORT_TIMEOUT_CLIENTS, STOP_PATH, Record, connect_client
+from clients import get_config_path, use_file
 from harness import TEST_DIRECTORY, BridgedCluster, log, remove_host_marks, require, require_within, run_test
 from harness.mount import Mount
-from rules import check_records, load_lines
+from rules import WRITE_THROUGH_CLIENT, check_records, load_lines
 
 MOUNT_NAMES = ["m0", "m1", "m2"]  # m2 is never killed, and never out of contact for long.
+WRITER_NAMES = ["m0", "m1", "l0", WRITE_THROUGH_CLIENT]  # Long partitions cut these off.
 
 
 class Cluster(BridgedCluster):
@@ -45,7 +46,8 @@ class Run:
         os.mkdir(path := f"{TEST_DIRECTORY}/{name}-{self.generation}")
         for child in ("work", "streams"):
             os.symlink(child, f"{path}/{child}")  # Once it is unmounted, calls give ELOOP instead of ENOENT.
-        self.mounts[name] = Mount(os.path.basename(path), get_config_path(name), "write_behind",
+        options = "rw" if name == WRITE_THROUGH_CLIENT else "write_behind"
+        self.mounts[name] = Mount(os.path.basename(path), get_config_path(name), options,
                                   self.cluster.get_command_prefix(name), None)
         os.symlink(path, TEST_DIRECTORY + "/link")
         os.rename(TEST_DIRECTORY + "/link", f"{TEST_DIRECTORY}/current-{name}")
@@ -57,7 +59,7 @@ class Run:
                 [*prefix, sys.executable, workloads.__file__, function, name, *client_names], stderr=output)
 
     def start_stream_workers(self):
-        for index, name in enumerate(["m0", "m0", "m1", "m1", "m2", "m3", "m3", "l0", "l1", "library"]):
+        for index, name in enumerate([*WRITER_NAMES, "m0", "m1", "m2", "m3", "m3", "l1", "library"]):
             self.start_worker("write_streams", f"writer{self.generation}-{index}", name, "library")
         for index in range(8):
             self.start_worker("read_streams", f"reader{self.generation}-{index}", "m2", "library")
@@ -78,7 +80,7 @@ class Run:
     def start_load(self, plan):
         with contextlib.suppress(FileNotFoundError):
             os.unlink(STOP_PATH)
-        for name in [*MOUNT_NAMES, "m3"]:
+        for name in [*MOUNT_NAMES, "m3", WRITE_THROUGH_CLIENT]:
             self.start_mount(name)
         if plan != "caches":
             self.start_stream_workers()
@@ -200,8 +202,8 @@ def interrupt_mounts(run):
 
 
 def isolate_writers(run):
-    run.isolate_hosts(["m0", "m1", "l0"], 17)
-    return ["m0", "m1", "l0"]
+    run.isolate_hosts(WRITER_NAMES, 17)
+    return WRITER_NAMES
 
 
 def pause_writers_in_failover(run):
@@ -215,10 +217,10 @@ def pause_writers_in_failover(run):
 
 def drop_replies_to_writers(run):
     """Their commits take effect, but they do not learn of it."""
-    run.cluster.set_drop_rules(*(f"ip daddr {run.cluster.get_ip_address(name)}" for name in ("m0", "m1", "l0")))
+    run.cluster.set_drop_rules(*(f"ip daddr {run.cluster.get_ip_address(name)}" for name in WRITER_NAMES))
     time.sleep(17)
     run.cluster.set_drop_rules()
-    return ["m0", "m1", "l0"]
+    return WRITER_NAMES
 
 
 def stop_majority(run):
@@ -297,7 +299,9 @@ def finish_recovery(run, may_mark_files=False):
 
 
 def confirm_disks(run):
-    """Every host reboots, and each set's leader stays down. No disk is old, so nothing may be lost."""
+    """Every host reboots, and each set's leader stays down. No disk is old, so nothing may be lost, and no
+    client evicted.
+    """
     absent_nodes = run.list_leaders()
     run.cluster.stop_nodes(*run.cluster.nodes)
     remove_host_marks()
@@ -311,13 +315,16 @@ def confirm_disks(run):
     time.sleep(3)
     require_within(confirm_sets, 120, "the confirmed sets have leaders")
     run.restart_nodes(absent_nodes, 2)
-    return finish_recovery(run)
+    run.restart_nodes([run.get_store_leader()], 0.5)
 
 
 def revive_set(run, is_survivor_lagging=False):
     set_id = random.choice([set_id for set_id, item in run.cluster.get_sets().items() if item["slot_count"]])
     leader, follower, survivor = (run.cluster[name] for name in run.cluster.list_members(set_id))
     start = time.time()
+    if is_survivor_lagging:  # The comparison waits until the survivor has every change from before `start`.
+        time.sleep(1)
+        run.cluster.run_checked("fsck", "--require-all-replicas")
     (survivor if is_survivor_lagging else follower).stop()
     time.sleep(4)  # Unless the survivor lags, each commit from now on needs it.
     run.cluster.stop_nodes(leader.name, follower.name)
@@ -348,7 +355,9 @@ PLANS = dict(
 FAULTS = {function.__name__: function for functions in PLANS.values() for function in functions}
 
 
-def run_plan(plan, *fault_names):
+def run_plan(plan, *fault_names, is_light=False):
+    if is_light:
+        open(LIGHT_LOAD_PATH, "w").close()
     run = Run()
     try:
         run.start_load(plan)
@@ -361,8 +370,10 @@ def run_plan(plan, *fault_names):
         run.stop_load()
         run.audit_volume()
     finally:
-        shutil.copytree(RECORD_DIRECTORY, os.environ["SHOAL_LOG_DIRECTORY"], dirs_exist_ok=True)
+        if output_directory := os.environ.get("SHOAL_LOG_DIRECTORY"):
+            shutil.copytree(RECORD_DIRECTORY, output_directory, dirs_exist_ok=True)
     return check_records(RECORD_DIRECTORY)
 
 
-run_test(run_plan, *sys.argv[1:])
+if __name__ == "__main__":
+    run_test(run_plan, *sys.argv[1:])

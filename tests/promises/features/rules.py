@@ -9,14 +9,15 @@ import sys
 
 MIB = 1 << 20
 BLOCK_COUNT, BLOCKS_PER_CHUNK = 640, 64
-MAX_UNSPLIT_WRITE_SIZE = 255 * 4096
 QUOTAS = {"bytes": 24 * MIB, "files": 150}
 SHORT_TIMEOUT_CLIENTS, SHORT_TIMEOUT_SECONDS = ("m3", "l1"), 5
 CLOCK_TOLERANCE_SECONDS = 1
 MAX_STALL_SECONDS = 15  # Beyond the duration of the faults that a call overlaps.
-TIMEOUT_ERRORS = {"ETIMEDOUT", "EIO"}  # EIO reports the buffered writes that the timeout has lost.
+WRITE_THROUGH_CLIENT = "m4"
+# These can report lost buffered writes. In compare_names, "create" and "replace" include a write and a close.
+LOSS_REPORTING_OPERATIONS = {"write", "fsync", "close", "rename", "create", "replace"}
 KILLED_MOUNT_ERRORS = {"ENOTCONN", "ECONNABORTED", "ELOOP"}
-RECOVERY_ERRORS = TIMEOUT_ERRORS | {"ESHUTDOWN", "ECOMM"}  # ECOMM is recorded for a failed command.
+RECOVERY_ERRORS = {"ETIMEDOUT", "ESHUTDOWN", "ECOMM"}  # ECOMM is recorded for a failed command.
 REVIVALS = {"revive_set", "revive_lagging_survivor"}
 
 
@@ -45,27 +46,38 @@ class Checker:
     def list_faults(self, start, end):
         return [fault for fault in self.faults if fault["start"] <= end and start <= fault["end"]]
 
-    def overlaps_loss(self, start, end):
-        """True if the interval overlaps that from the start of a loss to the end of its recovery."""
-        return any(fault["operation"] == "revive_lagging_survivor" for fault in self.list_faults(start, end))
+    def overlaps_revival(self, start, end):
+        """True if the interval overlaps that from the stop of a set's first member to the end of its recovery."""
+        return any(fault["operation"] in REVIVALS for fault in self.list_faults(start, end))
 
-    def list_permitted_errors(self, client, start, end):
-        errors = set()
-        if client in SHORT_TIMEOUT_CLIENTS and end - start > SHORT_TIMEOUT_SECONDS:
-            errors |= TIMEOUT_ERRORS
-        for fault in self.list_faults(start, end):
+    def list_permitted_errors(self, line, start):
+        client, errors = line["client"], set()
+        can_report_loss = line["operation"] in LOSS_REPORTING_OPERATIONS and client != WRITE_THROUGH_CLIENT
+        loss_errors = {"EIO"} if can_report_loss else set()
+        if client in SHORT_TIMEOUT_CLIENTS and line["end"] - start > SHORT_TIMEOUT_SECONDS:
+            errors |= {"ETIMEDOUT"} | loss_errors
+        for fault in self.list_faults(start, line["end"]):
             if "all" in fault["silent_clients"]:
-                errors |= RECOVERY_ERRORS
+                errors |= RECOVERY_ERRORS | loss_errors
             elif client in fault["silent_clients"]:
-                errors |= KILLED_MOUNT_ERRORS if fault["operation"] == "kill_mount" else TIMEOUT_ERRORS
-            elif fault["operation"] == "lower_quota":
-                errors |= {"EDQUOT", "EIO"}
+                errors |= KILLED_MOUNT_ERRORS if fault["operation"] == "kill_mount" else loss_errors
+            elif fault["operation"] == "lower_quota" and line["operation"] in LOSS_REPORTING_OPERATIONS:
+                errors |= {"EDQUOT"} | loss_errors if line.get("path", "").startswith("/streams/") else set()
         return errors
 
     def check_error(self, line, start=None):
         """An error needs a fault since `start` that causes this errno on this client."""
         self.check_rule("no unexplained error", not line["error"] or line["error"] in self.list_permitted_errors(
-            line["client"], start or line["start"], line["end"]), line)
+            line, start or line["start"]), line)
+
+    def check_snapshot_error(self, line, start, end):
+        """A revival can invalidate a snapshot taken between `start` and `end`. A confirmation can fail its creation."""
+        if line["error"] in ("ESTALE", "EIO", "ECOMM") and self.overlaps_revival(start, end):
+            return  # EIO is for a file that was suspect at that time.
+        if line["operation"] == "create" and "lost in a revival" in line.get("message", "") and any(
+                fault["operation"] == "confirm_disks" for fault in self.list_faults(start, end)):
+            return
+        self.check_error(line)
 
     def check_stream(self, calls, reads):
         writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
@@ -76,27 +88,38 @@ class Checker:
         closes, final_sizes = [call for call in calls if call["operation"] == "close"], set()
         unlinks = [call for call in calls if call["operation"] == "unlink"]
         faults = self.list_faults(calls[0]["start"], calls[-1]["end"])
-        is_revived = any(fault["operation"] == "loss" for fault in faults)
+        loss_time = next((fault["end"] for fault in faults if fault["operation"] == "loss"), math.inf)
+        is_revived, writes_through = loss_time != math.inf, calls[0]["client"] == WRITE_THROUGH_CLIENT
 
         def get_written_size(time):
             return max((call["offset"] + call["result"] for call in writes if call["end"] < time), default=0)
 
+        def may_be_suspect(read, time):
+            return read["error"] == "EIO" and self.overlaps_revival(calls[0]["start"], min(calls[-1]["end"], time))
+
+        def get_saved_size(time):
+            sync_times = [time] if writes_through else [call["start"] for call in syncs if call["end"] < time]
+            return get_written_size(max(sync_times, default=0))
+
         for call in calls:
-            if not is_revived:
-                self.check_error(call, calls[0]["start"])
+            # A call can report the loss of the writes since the last successful sync.
+            start = max((sync["start"] for sync in syncs if sync["end"] < call["start"]), default=calls[0]["start"])
+            self.check_error(call, None if writes_through or call in unlinks else start)
         # A mount fails the rename until an fsync has reported the loss.
         if calls[0]["client"][0] == "m" and not any(call["operation"] == "fsync" for call in failures):
             syncs += renames
-        saved_size = max((get_written_size(call["start"]) for call in syncs), default=0)
+        saved_size = get_saved_size(math.inf)
         boundaries = {0} | {call["offset"] + call["length"] for call in attempts}
         for views in group_lines([read for read in reads if "snapshot" in read], "snapshot").values():
             start, end = views[0]["interval"]
-            if any(view["error"] not in (None, "ENOENT") for view in views) or is_revived:
-                continue
-            if self.overlaps_loss(start, end):
+            failed_views = [view for view in views if view["error"] not in (None, "ENOENT")]
+            for view in failed_views:
+                if not may_be_suspect(view, end):
+                    self.check_snapshot_error(view, start, end)
+            if failed_views or end > loss_time:
                 continue
             states = {(view["suffix"], *view["result"].values()) for view in views if not view["error"]}
-            min_size = max((get_written_size(call["start"]) for call in syncs if call["end"] < start), default=0)
+            min_size = get_saved_size(start)
             max_size = max((call["offset"] + call["length"] for call in attempts if call["start"] < end), default=0)
             must_exist = not calls[0]["error"] and calls[0]["end"] < start and not any(
                 call["start"] < end for call in unlinks)
@@ -119,10 +142,9 @@ class Checker:
                 continue
             self.check_rule("no fsync, close or rename succeeds after a loss",
                             result["size"] >= min(saved_size, get_written_size(read["start"])), read, calls[-4:])
-            # A write at an offset is atomic only within a chunk if it is not buffered, or if the kernel splits it.
+            # A write at an offset that has failed or not yet returned is not buffered, and atomic only within a chunk.
             partial_writes = [call for call in attempts if call["start"] < read["end"] and not calls[0]["is_append"]
-                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"]
-                                   or call["client"][0] == "m" and call["length"] > MAX_UNSPLIT_WRITE_SIZE)]
+                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"])]
             self.check_rule("the prefix has whole writes", result["size"] in boundaries or (
                 result["size"] % MIB == 0
                 and any(0 < result["size"] - call["offset"] < call["length"] for call in partial_writes)), read)
@@ -134,7 +156,7 @@ class Checker:
         if is_revived:
             return
         for read in reads:
-            if read["error"] == "EIO" and any(fault["operation"] in REVIVALS for fault in faults):
+            if may_be_suspect(read, read["end"]):
                 continue  # The revival has marked it as suspect, and the audit reads it again after `fsck --accept`.
             if read["error"] != "ENOENT":
                 self.check_error(read)
@@ -192,15 +214,14 @@ class Checker:
                 start, end = boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
             else:
                 start, end = calls[0]["start"], calls[0]["end"]
-            if self.overlaps_loss(start, end):
-                continue
             reads = [call for call in calls if call["operation"] == "read" and not call["error"]]
             for call in calls:
-                self.check_error(call)
+                self.check_snapshot_error(call, start, end)
             for read in reads:
                 self.check_rule("a snapshot never changes", read["result"] == reads[0]["result"], read, reads[0])
                 for tree, changes in trees.items():
-                    if any(changes[0]["start"] < loss["end"] < start for loss in losses):
+                    if any(changes[0]["start"] < loss["end"] < end and loss["start"] < changes[-1]["end"]
+                           for loss in losses):
                         continue  # The tree's latest changes may be lost.
                     saved = [change["digest"] for change in changes if change["end"] < start and not change["error"]]
                     possible = [change["digest"] for change in changes if change["start"] < end][len(saved):]

@@ -15,7 +15,7 @@ import sys
 import time
 import zlib
 
-from clients import PosixClient, Record, connect_client, is_running, use_file
+from clients import LIGHT_LOAD_PATH, PosixClient, Record, connect_client, is_running, use_file
 from harness import MIB, TEST_DIRECTORY, read_file, run_command, run_shoal
 
 CREATE_FLAGS = os.O_WRONLY | os.O_CREAT | os.O_EXCL
@@ -365,4 +365,5 @@ def fill_quota(record, name, *clients):
 
 if __name__ == "__main__":
     function_name, worker_name, *client_names = sys.argv[1:]
-    globals()[function_name](Record(f"{function_name}.{worker_name}"), worker_name, *map(connect_client, client_names))
+    worker_record = Record(f"{function_name}.{worker_name}", has_pauses=os.path.exists(LIGHT_LOAD_PATH))
+    globals()[function_name](worker_record, worker_name, *map(connect_client, client_names))
