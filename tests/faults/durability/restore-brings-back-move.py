@@ -34,8 +34,11 @@ def check_promise():
     cluster.stop_nodes(*(node.name for node in source_members))
     block_connections([])
     cluster.run_checked("rebalance", "resume")
+    time.sleep(1)  # Two passes of the controller.
+    is_source_alive = {node.name for node in source_members} <= cluster.list_live_servers()
     is_move_recorded = wait_until(lambda: any("new_move_count=1" in node.read_log() for node in store_members), 10)
-    require_timing(is_move_recorded, "the source's heartbeats expired before a move was recorded")
+    require_timing(is_move_recorded or is_source_alive, "the source's heartbeats expired before a move was recorded")
+    require(is_move_recorded, "no move was recorded")
     cluster.run_checked("backup", "with-move.backup")
 
     restore_store(cluster, "without-move.backup")

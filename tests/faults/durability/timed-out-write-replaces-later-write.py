@@ -34,7 +34,9 @@ def check_promise():
     time.sleep(0.3)
     try:
         first.library.write_range(first_file, b"A" * (128 << 10), 0)
-        require_timing(False, "the set committed the first write before its timeout")
+        is_replicated = any(b"A" * 1024 in segment for name in followers for segment in cluster[name].read_segments())
+        require_timing(not is_replicated, "the set committed the first write before its timeout")
+        return "the first write succeeded, although no follower has it"
     except TimeoutError as error:
         log("first write:", error)
     results = []

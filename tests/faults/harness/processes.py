@@ -7,7 +7,7 @@ import re
 import subprocess
 import threading
 
-from .checks import TEST_DIRECTORY, require, require_timing
+from .checks import TEST_DIRECTORY, require, require_timing, require_within
 
 SUITE_DIRECTORY = pathlib.Path(__file__).resolve().parents[1]
 BUILD_DIRECTORY = os.path.abspath(os.environ.get("SHOAL_BUILD", SUITE_DIRECTORY / "../../build"))
@@ -77,6 +77,19 @@ def list_children(process_id):
 def read_status_field(process_id, field_name):
     with open(f"/proc/{process_id}/status") as status:
         return int(re.search(field_name + r":\s+(\d+)", status.read())[1])
+
+
+def delay_system_calls(process_id, call_name, delay_seconds, path=None):
+    """Delays each such call of the process, or those on `path`. Killing the returned tracer resumes them."""
+    options = [f"--trace={call_name}", f"--inject={call_name}:delay_enter={delay_seconds}s", f"--attach={process_id}"]
+    tracer = subprocess.Popen(["strace", "-fqq", "-o/dev/null", *options, *[f"--trace-path={path}"] * bool(path)])
+
+    def is_each_thread_traced():
+        with contextlib.suppress(OSError):  # A thread may have ended.
+            return all(read_status_field(name, "TracerPid") for name in os.listdir(f"/proc/{process_id}/task"))
+
+    require_within(is_each_thread_traced, 60, "strace has attached")
+    return tracer
 
 
 def replace_memory(descriptor, address, expected, replacement):

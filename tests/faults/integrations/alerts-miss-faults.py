@@ -9,15 +9,14 @@ import pathlib
 import subprocess
 import urllib.request
 
-from harness import MIB, Cluster, log, require_within, run_command, run_test, wait_until, write_file
+from harness import MIB, Cluster, get_call_result, log, require, require_within, run_command, run_test, wait_until
+from harness import write_file
 
 TEST_SOURCE_DIRECTORY = pathlib.Path(__file__).parent
 RULES_PATH = TEST_SOURCE_DIRECTORY.parents[2] / "packaging/monitoring/prometheus-alerts.yml"
 PROMETHEUS_ADDRESS, MOUNT_ADDRESS = "127.0.0.1:9090", "127.0.0.1:9200"
 # The machine's load can activate these.
 LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled"}
-# From the first outage on, another program's `sync` can fail on the mount.
-OUTAGE_ALERTS = LOAD_ALERTS | {"ShoalMountErrors"}
 
 
 class MonitoredCluster(Cluster):
@@ -53,9 +52,9 @@ def list_rules():
     return [rule for group in query_prometheus("rules")["groups"] for rule in group["rules"]]
 
 
-def expect_alerts(state, expected_names, ignored_names=LOAD_ALERTS):
+def expect_alerts(state, expected_names):
     def list_active_names():
-        return {rule["name"] for rule in list_rules() if rule["alerts"] or rule["health"] != "ok"} - ignored_names
+        return {rule["name"] for rule in list_rules() if rule["alerts"] or rule["health"] != "ok"} - LOAD_ALERTS
 
     log(f"waiting for the alerts of {state}")
     if not wait_until(lambda: list_active_names() == expected_names, 90):
@@ -86,13 +85,15 @@ def check_promise():
     cluster.stop_nodes(members[0])
     problems += expect_alerts("one dead server", server_alerts | {"ShoalSetDegraded"})
     cluster.stop_nodes(members[1])
-    problems += expect_alerts("two dead servers", server_alerts | {"ShoalSetUnavailable"}, OUTAGE_ALERTS)
+    require(get_call_result(os.mkdir, mount.path + "/new") == "ETIMEDOUT", "mkdir did not time out in the outage")
+    mount_alerts = {"ShoalMountErrors"}  # It stays active for 10 minutes.
+    problems += expect_alerts("two dead servers", server_alerts | mount_alerts | {"ShoalSetUnavailable"})
     cluster.stop_nodes(*cluster.nodes)
-    problems += expect_alerts("a dead cluster", {"ShoalConfigurationStoreDown", "ShoalProcessUnresponsive"},
-                              OUTAGE_ALERTS)
+    problems += expect_alerts("a dead cluster",
+                              mount_alerts | {"ShoalConfigurationStoreDown", "ShoalProcessUnresponsive"})
     for node in cluster.nodes.values():
         node.start()
-    return problems + expect_alerts("the restarted cluster", set(), OUTAGE_ALERTS)
+    return problems + expect_alerts("the restarted cluster", mount_alerts)
 
 
 run_test(check_promise)

@@ -8,7 +8,7 @@ import threading
 import time
 
 # Properties: seconds=40 timeout=150
-from harness import IS_CONTROL, MIB, BridgedCluster, get_call_result, log, require_timing, run_test, wait_until
+from harness import IS_CONTROL, MIB, BridgedCluster, get_call_result, log, require, require_timing, run_test, wait_until
 
 
 def check_late_write():
@@ -37,6 +37,7 @@ def check_late_write():
         if writer.is_alive():
             break
         os.close(descriptor)
+        require(results[-1] == "success", f"the write at {offset=} gave {results[-1]}")
     require_timing(writer.is_alive(), f"no chunk is on set_id={chunk_set_id}")
     library.ftruncate(file, 12 * MIB - 1)
     library.read_range(file, 4, offset)

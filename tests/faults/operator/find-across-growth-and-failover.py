@@ -2,13 +2,14 @@
 set is down, they fail instead of printing a short list.
 """
 # Properties: seconds=90 cores=2
+import collections
 import concurrent.futures
 import json
 import os
 import signal
 import threading
 
-from harness import TEST_DIRECTORY, LocalCluster, log, require, require_timing, run_shoal, run_test, write_file
+from harness import TEST_DIRECTORY, LocalCluster, log, require, require_within, run_shoal, run_test, write_file
 from harness.trees import find_paths, list_files, read_nul_list
 
 
@@ -19,23 +20,24 @@ def create_template(root):
             write_file(f"{directory}/{index}", bytes(index % 3))
 
 
-def repeat_query(name, query, expected, stop_event):
-    """Returns the number of runs, and the problems."""
-    run_count = 0
+def repeat_query(name, query, expected, stop_event, run_counts):
+    """Returns the problems, and counts each correct run in run_counts[name]."""
     while not stop_event.wait(0.05):
-        run_count += 1
         if (actual := sorted(query())) != sorted(expected):
-            differences = list(set(actual) ^ set(expected))[:5]
-            return run_count, [f"{name} has {len(actual)} items, not {len(expected)}: {differences}"]
-    log(f"{name}: {run_count=}")
-    return run_count, []
+            return [f"{name} has {len(actual)} items, not {len(expected)}: {list(set(actual) ^ set(expected))[:5]}"]
+        run_counts[name] += 1
+    return []
 
 
-def inject_faults(cluster):
+def inject_faults(cluster, run_counts, futures):
     cluster.add_servers(3)
     for set_id in cluster.get_sets():
         os.kill(cluster.get_pid(cluster.get_leader(set_id)), signal.SIGKILL)
     require(all(cluster.get_leader(set_id) for set_id in cluster.get_sets()), "a set has no new leader")
+    # Each query finishes its current run and two more while the former leaders are down, unless one has failed.
+    min_counts = run_counts + collections.Counter(dict.fromkeys(futures, 3))
+    require_within(lambda: run_counts >= min_counts or any(future.done() for future in futures.values()), 120,
+                   "the queries continue without the former leaders")
     # A move ends only while all members of its destination run.
     run_shoal("cluster", "up", cluster.directory)
     require(cluster.wait_for_balance(120), "the rebalance did not end")
@@ -83,17 +85,15 @@ def check_promise():
         ("the snapshot's search", lambda: find_paths(*search, "--snapshot=second"), matches),
         ("the diff", list_changed_files, ["copy " + path for path in changed_paths]),
     )
-    stop_event = threading.Event()
+    stop_event, run_counts = threading.Event(), collections.Counter({query[0]: 0 for query in queries})
     with concurrent.futures.ThreadPoolExecutor() as executor:
-        futures = [executor.submit(repeat_query, *query, stop_event) for query in queries]
+        futures = {query[0]: executor.submit(repeat_query, *query, stop_event, run_counts) for query in queries}
         try:
-            inject_faults(cluster)
+            inject_faults(cluster, run_counts, futures)
         finally:
             stop_event.set()
-    run_counts, problem_lists = zip(*(future.result() for future in futures))
-    problems = sum(problem_lists, []) + check_outage(cluster)
-    require_timing(problems or min(run_counts) > 2, f"the queries have only {run_counts=} during the faults")
-    return problems
+    log(run_counts)
+    return [problem for future in futures.values() for problem in future.result()] + check_outage(cluster)
 
 
 run_test(check_promise)

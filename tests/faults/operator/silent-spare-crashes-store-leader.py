@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 # Properties: seconds=10
-from harness import IS_CONTROL, Cluster, log, make_content, require, require_timing, require_within, run_test
+from harness import IS_CONTROL, Cluster, log, make_content, require, run_test, wait_until
 
 SPARE_COUNT = 20
 ROUND_COUNT = 6
@@ -16,7 +16,7 @@ ROUND_COUNT = 6
 def can_read_metrics(node):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        opener.open(f"http://{node.settings['metrics_address']}/metrics", timeout=2).read()
+        opener.open(f"http://{node.settings['metrics_address']}/metrics", timeout=60).read()
         return True
     except OSError:
         return False
@@ -43,19 +43,16 @@ def check_promise():
             spare.process.send_signal(signal.SIGSTOP)
         time.sleep(3.5)
         deadline, request_count = time.monotonic() + 2, 0
-        while time.monotonic() < deadline and leader.is_running():
-            if can_read_metrics(leader):
-                request_count += 1
-            else:
-                time.sleep(0.05)
+        while (has_reply := can_read_metrics(leader)) and time.monotonic() < deadline:
+            request_count += 1
         log(f"round_index={round_index} request_count={request_count}")
         for spare in spares:
             spare.process.send_signal(signal.SIGCONT)
             time.sleep(0.05)
-        if not leader.is_running():
+        if wait_until(lambda: not leader.is_running(), 0 if has_reply else 10):
             return f"the configuration leader exited with {leader.process.returncode} when a spare became silent"
-        require_within(lambda: can_read_metrics(leader), 60, "the metrics endpoint answers")
-        require_timing(request_count > 0, "no metrics were read while the heartbeats expired")
+        if not has_reply:
+            return "a request for the configuration leader's metrics failed when a spare became silent"
         time.sleep(1)
 
 

@@ -4,10 +4,11 @@ Promise: "`--at` reads the last 10 s boundary at or before that time" (docs/snap
 
 Trigger: the servers' clocks are ahead, and are corrected. At any later time in the undo window, the home is down for
 as long as that error, within 15 s. The selected time is in that downtime, and no clock has shown it before. It may
-be refused as ambiguous, but not with --control, where the clocks are always right.
+be refused as ambiguous, but not with --right-clocks or --control, where the clocks are always right.
 """
-# Properties: seconds=100
+# Properties: seconds=100 variant=right-clocks
 import os
+import sys
 import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, require, run_shoal, run_test, write_file
@@ -15,6 +16,7 @@ from harness.processes import make_faketime_prefix
 
 OFFSET_PATH = TEST_DIRECTORY + "/offset"
 CLOCK_ERROR_SECONDS = DOWNTIME_SECONDS = 36
+HAS_WRONG_CLOCKS = not IS_CONTROL and "--right-clocks" not in sys.argv
 
 
 def set_clock_offset(seconds):
@@ -23,7 +25,7 @@ def set_clock_offset(seconds):
 
 
 def check_promise():
-    set_clock_offset(0 if IS_CONTROL else CLOCK_ERROR_SECONDS)
+    set_clock_offset(CLOCK_ERROR_SECONDS if HAS_WRONG_CLOCKS else 0)
     prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
     cluster = Cluster("60s")
     cluster.create_volume(3, get_prefix=lambda node: prefix)
@@ -44,7 +46,7 @@ def check_promise():
     time.sleep(12)
     result = run_shoal("cp", "--at", f"@{selected_time}", path, copy_path := TEST_DIRECTORY + "/copy", check=False)
     if result.returncode != 0:
-        is_refused = not IS_CONTROL and "is ambiguous" in result.stderr and not os.path.exists(copy_path)
+        is_refused = HAS_WRONG_CLOCKS and "is ambiguous" in result.stderr and not os.path.exists(copy_path)
         return not is_refused and f"--at failed: {result.stderr}"
     return (restored := read_file(copy_path)) != b"new" and f"--at 15 s after the write of b'new' restored {restored}"
 

@@ -1,4 +1,5 @@
 // Revocation, expiry, rotation and reloading, between two transports.
+#include <gtest/gtest-spi.h>
 #include <spdlog/sinks/ringbuffer_sink.h>
 
 #include <algorithm>
@@ -209,6 +210,14 @@ TEST_F(LeakedServerTest, RevokedServerNeedsAnAdministratorsSignatureToRevokeOthe
   }
   EXPECT_THAT(call_leaked_server_first(make_signed_list(administrator_pem_, entry)),
               IsError(ErrorCode::kAccessDenied, "servers is revoked"));
+}
+
+// An open bug: the client cannot tell such an entry from one of an authority that its file lacks.
+TEST_F(LeakedServerTest, UnrevokedServerNeedsAnAdministratorsSignatureToRevokeOthers) {
+  server_->set_revocations(make_revocations("servers"));
+  ASSERT_THAT(call_echo(), IsOk());
+  const Result<Message> reply = call_other_server();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(reply, IsOk()), "servers is revoked");
 }
 
 TEST_F(LeakedServerTest, ClientEnforcesARevocationOfAnAuthorityThatItsFileLacks) {
