@@ -6,4 +6,4 @@ Found by a model that tested release 0.4.0 independently: `deep-tree-exhausts-me
 
 **Fix.** A `TreePath` has one name and a pointer to its parent's, and is joined only for output. The walk, `find`, `du`, `snapshot diff` and a copy to the host use it.
 
-Its test ends the first `shoal rm` at the deepest entry, since the [locks of the whole chain](bug-rm-cannot-remove-deep-tree.md) take minutes.
+Its test ends the first `shoal rm` at the deepest entry, since the [locks of the whole chain](bug-rm-cannot-remove-deep-tree.md) take minutes. The variant `whole` removes the whole chain. That took about 5 minutes, so it may exceed its limit of 400 s.

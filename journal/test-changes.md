@@ -375,3 +375,36 @@ A model that had written none of them read their changes to these existing tests
 The test had to stop the servers during the 10 ms in which the set has four voters. It missed them in 10 of 24 attempts, and once in all 8 of one run.
 It now first cuts the links between all servers but the leader, so that no successor can be elected to remove that leader. The period then lasted in 12 of 12 attempts
 with a delay of 1 s. 30 of 30 runs reached the refusal for 2 of 4 voters in their first attempt. Its checks are unchanged.
+
+## From `9c76d03b` to `2b0c0443`
+
+A model that had written none of them read the changes to every test file that has lost lines, and the later edits of the testers' scripts below.
+[bug-weakened-fault-tests.md](bug-weakened-fault-tests.md) has its own changes, which no second model has read.
+
+| Test | Verdict |
+|---|---|
+| `deep-tree-exhausts-memory-of-tree-commands` | **Weaker, and restored** as the variant `whole`: only 200 of 2,000 levels were removed |
+| `time-of-downtime-reads-earlier-state` | **Weaker, and restored** as the variant `right-clocks`: it accepts a refusal, so refusing every time of a downtime would have passed |
+| `find-across-growth-and-failover` | **Narrower, and restored**: the killed leaders returned before a query had to run without them |
+| `tests/promises/features/plans.py` | **Narrower, and restored**: no mount had the default options |
+| `s3-loses-upload` | As strict for rclone. Its upload during the failover bypasses nginx, whose buffering would delay it until after the kill. **No test has a failover behind nginx** |
+| `s3-listing-omits-keys-during-outage`, `s3-gateway-hides-change-of-mount`, `refused-s3-upload-deletes-protected-file`, the other gateway tests | The finders' steps and checks, with the documented configuration. The first ends its client after 120 s, and the bug showed after the mount's timeout of 2 s. `s3-gateway-reports-time-of-upload` covers the times that `checksum` hides from the second |
+| `waiting-source-expires-locks` | As strict. Its added lock request avoids the known wait for an unrecorded move, and must be refused |
+| `fsck-omits-earlier-revival` | Its last check is inverted with the fix that keeps accepted files unmarked. The upgrade's recovery still has to find the zeros, and `upgrade-keeps-old-marks` shows that `--force` checks all files |
+| `snapshots-under-faults` | Stricter in its faults. It accepts a failed creation during the first confirmation, which is a clear error |
+| `power-loss-on-real-file-system`, `PowerLossTest`, the simulator's test bed, `rename-publishes-lost-buffered-write`, `SyncfsTest`, the promise checker, `full-proxy-cache`, `renames-onto-one-name`, the capped sets, `repeated-import-of-wide-entries` | Stricter: no automatic consent, or further checks |
+| The tests that gained `write_behind` or a variant, those that decode inode numbers, `nightly-backup`, the torn frames, and the other unit tests and helpers | As strict |
+| The checker's `application-error` (`f788422b`, W16) | As strict as the promise. The error needs an unsynced store of that client to that file from before the end of its fault, and a descriptor that was open at the first report and has not reported it itself. A local file system reports to the same descriptors |
+| `removal-after-recovery`, `revival-with-high-id-counter`, `isolated-set-misses-revival`, `restore-reuses-revival-number` (`e4ea4f56`, W23) | Stricter. The old name of an intact set's inode must be gone, and the new one must outlast the grace period. All but the third still remove one of two names of a revived set's inode |
+
+| Narrowed promise | Now |
+|---|---|
+| A failover restarts the 12 s of a write lease | Restored. The case of a partition from one set is an open bug |
+| `getcwd` after a slow scan of `/proc` | An open bug |
+| An early `ETIMEDOUT` | The promise is unchanged, and the known issues list the remaining cases. The longer timeout in `failed_appends.py` only outlasts the promised wait for a fence |
+| P1 only after `fsync` | Restored for every unbuffered write |
+| P6 exempts a degraded set | Restored, with an open bug |
+| `confirm-disks` after a power loss | Restored, unless two last frames are damaged |
+| A multiple of `request_timeout` | Restored, with an open bug |
+| Since `9c76d03b`: a dead client's pages of a large file, and an overload, in `limits.md` | Restored. Both are known issues |
+| Since `9c76d03b`: supplementary groups under root squash, in `posix.md` | Added to the known issues. It has no expected failure |
