@@ -24,10 +24,10 @@ Task<> fail_during_thread_stall(EventLoop& loop, const KernelCaller& caller, Req
 
 }  // namespace
 
-Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, std::uint64_t offset,
-                                    std::size_t length) {
+Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, SyncBarrier& barrier,
+                                    std::uint64_t offset, std::size_t length) {
   NodePages& node = file_.kernel_file.get_pages();
-  Fill fill{request, file, PageRange(offset, offset + length), kFirstRemovalTimeout};
+  Fill fill{request, file, barrier, PageRange(offset, offset + length), kFirstRemovalTimeout};
   file_.has_filled = true;
   if (const pid_t thread_id = request.get_thread_id();
       thread_id != 0 && thread_id == file_.padded_page_thread_id)
@@ -38,6 +38,12 @@ Task<Status> PageFiller::fill_pages(Request& request, OpenFile& file, std::uint6
   stall_check.spawn(fail_during_thread_stall(file_.loop, file_.kernel, request));
   while (!request.is_answered()) {
     node.record_missing_pages(fill.pages);
+    if (file_.allows_writable_mapping()) {
+      const bool is_armed = co_await barrier.try_arm(file_.client.get_router().get_request_timeout());
+      if (request.is_answered()) break;
+      if (!is_armed)
+        co_return make_error(ErrorCode::kIo, "syncfs could not wait for stores to inode {}", file_.inode_id);
+    }
     SHOAL_CO_TRY(co_await file_.renew_watch());
     const bool had_shortage = fill.space_shortage.has_value();
     const Status status = co_await try_fill_pages(fill);
@@ -187,6 +193,8 @@ Task<Status> PageFiller::try_fill_pages(Fill& fill) {
   // The watchdog may have skipped these pages.
   if (file_.loop.now() - kPreparationDelay >= file_.kernel_file.get_expiry_time())
     co_return ErrorCode::kStaleDataEpoch;
+  // A writeback can have disarmed it during the waits above.
+  if (file_.allows_writable_mapping() && !fill.barrier.is_armed()) co_return ErrorCode::kStaleDataEpoch;
   co_return send_content(fill, std::move(content));
 }
 

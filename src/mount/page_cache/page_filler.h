@@ -7,6 +7,7 @@
 #include "client/locks/file_locks.h"
 #include "mount/page_cache/cache_updater.h"
 #include "mount/page_cache/hole_space_checker.h"
+#include "mount/syncfs/sync_barrier.h"
 
 namespace shoal {
 
@@ -19,12 +20,15 @@ class PageFiller {
   void set_locks(FileLocks& locks) { locks_ = &locks; }
   // Fails every later fill that a mapping could modify.
   void stop_writable_fills() { are_writable_fills_stopped_ = true; }
-  Task<Status> fill_pages(Request& request, OpenFile& file, std::uint64_t offset, std::size_t length);
+  // Fills pages that a mapping could modify only while `barrier` is armed.
+  Task<Status> fill_pages(Request& request, OpenFile& file, SyncBarrier& barrier, std::uint64_t offset,
+                          std::size_t length);
 
  private:
   struct Fill {
     Request& request;
     OpenFile& file;
+    const SyncBarrier& barrier;
     PageRange pages;
     Duration removal_timeout;
     bool needs_lease = false;
