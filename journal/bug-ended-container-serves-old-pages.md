@@ -13,7 +13,9 @@ up to 298 of 2,000 mappings on the host kept their old content.
 A kill of the cgroup does the same. For these two triggers no fix exists inside the container.
 
 A model that reviewed this argument found a third trigger, from reading: a crash or an OOM kill of the serving process alone, while it is process 1. Its exit kills the watchdog too.
-That one **has a fix left to try**: a first process that only forks and waits, for the serving process and for its watchdog. It is not built.
+That one is fixed: process 1 forks twice (`init_process.cc`). It forwards `SIGTERM` and `SIGINT`, and waits for a subreaper, which waits for the serving process and then for the orphaned watchdog.
+With one fork, process 1 would also wait for the container's unrelated processes. The cost is two idle processes. `mount-exits-before-page-removal.crash` read the old byte without the fix.
+The test harness now looks for the serving process below them. A container with another first process, which exits when the mount has crashed, still kills the watchdog.
 
 These ways around the first two were examined, from the kernel's source:
 

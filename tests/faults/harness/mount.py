@@ -1,4 +1,6 @@
 """One `shoal mount` process."""
+import contextlib
+import glob
 import os
 import subprocess
 
@@ -6,6 +8,15 @@ from .checks import TEST_DIRECTORY, require, wait_until
 from .files import read_file
 from .network import format_set, list_local_ports, set_drop_rules
 from .processes import SHOAL, list_children
+
+
+def _find_serving_process(process_id):
+    """Skips the parents of a mount in its own PID namespace, which have no event loop."""
+    for path in glob.glob(f"/proc/{process_id}/fd/*"):
+        with contextlib.suppress(FileNotFoundError):
+            if os.readlink(path).startswith("anon_inode:[event"):
+                return process_id
+    return _find_serving_process(list_children(process_id)[-1])
 
 
 class Mount:
@@ -21,7 +32,7 @@ class Mount:
             self.process = subprocess.Popen(command, stdout=output, stderr=output, group=group)
         is_mounted = wait_until(lambda: f" {self.path} ".encode() in read_file("/proc/self/mounts"), 30, 0.05)
         require(is_mounted, f"{self.path} is not mounted after 30 s: {self.read_log()}")
-        self.process_id = list_children(self.process.pid)[0] if "unshare" in prefix else self.process.pid
+        self.process_id = _find_serving_process(self.process.pid) if "unshare" in prefix else self.process.pid
 
     def read_log(self):
         return read_file(self.path + ".log").decode(errors="replace")
