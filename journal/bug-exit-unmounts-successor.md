@@ -17,4 +17,17 @@ It leaves the file system's other paths, such as a container's bind mount: their
 
 **Cost.** libfuse frees its copy of the path only in its own unmount, so the leak checker has a suppression for those few bytes at the exit.
 
-**Not fixed.** A mount without `CAP_SYS_ADMIN` needs `fusermount3`, which takes only a path. A successor that appears in the milliseconds between the check and that program's call is still unmounted.
+## Without `CAP_SYS_ADMIN`
+
+Such a mount needs `fusermount3`, which takes only a path. A successor that appeared between the check and that program's call was still unmounted.
+`unprivileged-exit-unmounts-successor` forces that with a wrapper that delays the program, and failed without the fix.
+
+**Fix.** The exiting mount takes a lock, repeats its check, and keeps the lock until `fusermount3` has ended. A new mount waits for it after finding the path vacant (`unmount_lock.h`).
+After 10 s it fails, unless it is root's: any user can take the lock, and `fusermount3` refuses to unmount another user's mount.
+
+| Rejected | Why |
+|---|---|
+| No unmount without the capability | Every restart would need an `umount` first |
+| `flock` on the covered directory | `flock DIRECTORY shoal mount DIRECTORY` would block, and a directory that is removed and created again has another lock |
+
+**Not fixed.** A successor that is not ShoalFS waits for no lock, and a user who may not read the parent directory can take or see none. No test shows those.

@@ -7,6 +7,8 @@
 
 #include <cerrno>
 
+#include "mount/kernel/unmount_lock.h"
+
 namespace shoal {
 
 Status mount_fuse_session(const std::filesystem::path& mount_point, const std::vector<std::string>& options,
@@ -30,14 +32,20 @@ void unmount_fuse_session(fuse_session* session, const MountPoint& mount_point, 
   };
   // After an unmount, a lookup of the path could trigger an automount.
   if (!is_connected()) return;
-  const FileDescriptor root(::open(mount_point.initial_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
-  // Once the connection has ended, another file system may have the same device number.
-  if (get_file_id(root.get(), "").first != mount_point.device || !is_connected()) return;
-  // Unlike the path, the descriptor cannot lead to a later mount. A process without CAP_SYS_ADMIN needs
-  // fusermount3, which libfuse runs with the path.
-  if (::umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH | flags) != 0 &&
-      errno == EPERM)
-    fuse_session_unmount(session);
+  const auto open_root = [&] {
+    FileDescriptor root(::open(mount_point.initial_path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    // Once the connection has ended, another file system may have the same device number.
+    if (get_file_id(root.get(), "").first != mount_point.device || !is_connected()) root = {};
+    return root;
+  };
+  const FileDescriptor root = open_root();
+  // Unlike the path, the descriptor cannot lead to a later mount.
+  if (!root || ::umount2(fmt::format("/proc/self/fd/{}", root.get()).c_str(), MNT_DETACH | flags) == 0 ||
+      errno != EPERM)
+    return;
+  // A process without CAP_SYS_ADMIN needs fusermount3, which libfuse runs with the path.
+  const FileDescriptor lock = acquire_unmount_lock(mount_point.initial_path);
+  if (open_root()) fuse_session_unmount(session);
 }
 
 }  // namespace shoal

@@ -8,28 +8,15 @@ import os
 import shlex
 import time
 
-from harness import IS_CONTROL, Cluster, log, run_command, run_test, write_file
+from harness import IS_CONTROL, Cluster, log, run_command, run_test
 from harness.processes import USER_ID, become_user
+from harness.service_user import add_service_mount
 
-SERVICE_ID = 1  # fusermount3 needs an entry in /etc/passwd.
 ATTEMPT_COUNT = 3
 SQLITE_JOB = """
 import sqlite3, sys
 sqlite3.connect(sys.argv[1]).executescript("pragma journal_mode=wal; create table if not exists samples(name)")
 """
-
-
-def add_service_mount(cluster, options):
-    os.mknod("fuse", 0o20666, os.stat("/dev/fuse").st_rdev)
-    os.chmod("fuse", 0o666)
-    write_file(cluster.directory + "/fuse.conf", b"user_allow_other\n")
-    run_command("mount", "--bind", "fuse", "/dev/fuse")
-    run_command("mount", "--bind", "fuse.conf", "/etc/fuse.conf")
-    os.mkdir("service")
-    for path in "service", "client.pem":
-        os.chown(path, SERVICE_ID, SERVICE_ID)
-    prefix = ["setpriv", f"--reuid={SERVICE_ID}", f"--regid={SERVICE_ID}", "--clear-groups"]
-    return cluster.add_mount("service", options, prefix=prefix).path
 
 
 def run_as_user(command, check=True):
@@ -43,7 +30,7 @@ def check_promise():
     other = cluster.add_mount("other", "allow_other,project=/genomes").path
     os.chown(other, 0, USER_ID)
     os.chmod(other, 0o771 if IS_CONTROL else 0o770)
-    own = add_service_mount(cluster, "allow_other,project=/genomes")
+    own = add_service_mount(cluster, "allow_other,project=/genomes").path
     run_as_user(f"echo input > {own}/input; echo first > {own}/log")
     run_as_user(f"chmod 664 {other}/input; : > {other}/log")
     commands = dict(
