@@ -40,9 +40,6 @@ class KernelCaller {
 
   // Call it first. `descriptor` is a FUSE device of the mount. The watchdog passes no `mount_point`.
   Status attach_device(int descriptor, std::filesystem::path mount_point);
-  // Instead of attach_device, for a mount without a watchdog. The threads keep no device, so the end of the
-  // session releases them. Only `call` and its variants then work.
-  Status attach_mount_point(MountPoint mount_point);
   void set_held_directory_path(const std::filesystem::path& path) { mount_point_.held_directory_path = path; }
   void set_root_inode_number(ino_t number) { mount_point_.root_inode_number = number; }
   void set_features(const FuseFeatures& features) { features_ = features; }

@@ -1,7 +1,9 @@
 #include "mount/snapshot/snapshot_file_system.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <linux/xattr.h>
+#include <sys/uio.h>
 
 #include <span>
 
@@ -10,6 +12,7 @@
 #include "mount/file_system.h"
 #include "mount/operations/attribute_replies.h"
 #include "mount/operations/squashed_call.h"
+#include "mount/page_cache/kernel_file.h"
 #include "mount/procfs/id_map.h"
 #include "posix/permissions.h"
 #include "protocol/inode_number.h"
@@ -36,12 +39,30 @@ void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
 
 }  // namespace
 
-SnapshotFileSystem::SnapshotFileSystem(Client& client, KernelCaller& kernel, SnapshotReader reader,
-                                       SnapshotInode root, bool squashes_root)
-    : client_(client), kernel_(kernel), reader_(reader), squashes_root_(squashes_root) {
+SnapshotFileSystem::SnapshotFileSystem(Client& client, KernelCaller& kernel, Watchdog& watchdog,
+                                       SnapshotReader reader, SnapshotInode root, bool squashes_root)
+    : client_(client), kernel_(kernel), watchdog_(watchdog), reader_(reader), squashes_root_(squashes_root) {
   nodes_[FUSE_ROOT_ID] = make_node(std::move(root), reader_.get_root_id());
   nodes_[FUSE_ROOT_ID]->lookup_count = INT64_MAX;
   operations_.spawn(watch_open_files());
+}
+
+void SnapshotFileSystem::attach_session(fuse_session* session) {
+  session_ = session;
+  request_reader_.emplace(watchdog_.get_shared_requests(), fuse_session_fd(session));
+  const fuse_custom_io io = {
+      .writev =
+          [](int descriptor, iovec* parts, int part_count, void* file_system) {
+            static_cast<SnapshotFileSystem*>(file_system)
+                ->request_reader_->record_reply(static_cast<const fuse_out_header*>(parts->iov_base)->unique);
+            return ::writev(descriptor, parts, part_count);
+          },
+      .read =
+          [](int /*descriptor*/, void* buffer, std::size_t size, void* file_system) {
+            return static_cast<SnapshotFileSystem*>(file_system)
+                ->request_reader_->read_request({static_cast<char*>(buffer), size});
+          }};
+  SHOAL_CHECK(fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0);
 }
 
 template <typename Operation, typename... Arguments>
@@ -144,30 +165,26 @@ Task<> SnapshotFileSystem::watch_open_files() {
   Status status;
   while (status.code() != ErrorCode::kEvicted) {
     co_await sleep_for(loop, kOpenFilePollPeriod);
-    if (!open_file_counts_.empty()) status = co_await lease_.wait_until_valid();
+    if (!open_nodes_.empty()) status = co_await lease_.wait_until_valid();
   }
-  is_invalidating_ = true;
-  for (const auto open_file_counts = open_file_counts_; const auto& [node_id, count] : open_file_counts) {
-    if (!is_stopping_) co_await invalidate_pages(node_id);
-  }
-  is_invalidating_ = false;
 }
 
-Task<> SnapshotFileSystem::invalidate_pages(NodeId node_id) {
-  const Promise<bool> finished(reader_.get_router().get_loop());
-  kernel_.get_thread_pool().submit(
-      [session = session_, node_id] { fuse_lowlevel_notify_inval_inode(session, node_id, 0, 0); },
-      [finished] { finished.set_value(true); });
-  co_await finished.get_future();
+void SnapshotFileSystem::extend_watchdog_entries() {
+  for (const auto& [node_id, node] : open_nodes_) node.watchdog_entry->expiry_time = lease_.get_expiry_time();
 }
 
-Task<> SnapshotFileSystem::stop_invalidations() {
-  is_stopping_ = true;
-  while (is_invalidating_) co_await sleep_for(reader_.get_router().get_loop(), 1ms);
+void SnapshotFileSystem::add_file_handle(const Attributes& file) {
+  OpenNode& node = open_nodes_[file.inode_id];
+  if (node.handle_count++ != 0) return;
+  node.watchdog_entry = watchdog_.add_entry(file.inode_id);
+  node.watchdog_entry->cached_end = get_kernel_pages(0, file.size).upper();
+  // The watchdog handles each expiry time of an entry once, and the entry may have had another node.
+  node.watchdog_entry->expiry_time =
+      std::max(lease_.get_expiry_time(), reader_.get_router().get_loop().now());
 }
 
 void SnapshotFileSystem::release_file(NodeId node_id) {
-  if (--open_file_counts_[node_id] == 0) open_file_counts_.erase(node_id);
+  if (--open_nodes_[node_id].handle_count == 0) open_nodes_.erase(node_id);
 }
 
 void SnapshotFileSystem::forget_node(NodeId node_id, std::uint64_t lookup_count) {
@@ -251,12 +268,12 @@ Task<Status> SnapshotFileSystem::open_node(Request& request, const Node& node, i
   fuse_file_info file = {};
   file.keep_cache = 1;
   file.fh = ++last_handle_id_;
-  if (!request.send_reply(fuse_reply_open, &file)) co_return {};
-  if (is_directory) {
+  // The process can be paused just after the reply.
+  if (!is_directory) add_file_handle(node.inode.attributes);
+  const bool is_opened = request.send_reply(fuse_reply_open, &file);
+  if (is_opened && is_directory)
     directory_handles_[file.fh] = std::make_shared<DirectoryHandle>(reader_.get_router().get_loop());
-  } else {
-    ++open_file_counts_[node.inode.attributes.inode_id];
-  }
+  if (!is_opened && !is_directory) release_file(node.inode.attributes.inode_id);
   co_return {};
 }
 

@@ -2,6 +2,7 @@
 //
 // Nothing in a snapshot ever changes, so the kernel keeps names and pages without limit. It checks an inode's
 // attributes before it uses either, and those expire with the SnapshotLease, so an eviction ends every call.
+// A mapping causes no request, so the watchdog removes the pages of the open files when that lease expires.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,21 +15,23 @@
 #include "mount/kernel/kernel_caller.h"
 #include "mount/kernel/request.h"
 #include "mount/snapshot/snapshot_lease.h"
+#include "mount/watchdog/shared_requests.h"
+#include "mount/watchdog/watchdog.h"
 #include "posix/extended_attributes.h"
 
 namespace shoal {
 
 class SnapshotFileSystem {
  public:
-  SnapshotFileSystem(Client& client, KernelCaller& kernel, SnapshotReader reader, SnapshotInode root,
-                     bool squashes_root);
+  SnapshotFileSystem(Client& client, KernelCaller& kernel, Watchdog& watchdog, SnapshotReader reader,
+                     SnapshotInode root, bool squashes_root);
 
   // The session's user data must be this object.
   static fuse_lowlevel_ops make_operation_table();
-  // Call it before the first request.
-  void set_session(fuse_session* session) { session_ = session; }
-  // Call it before the last request: an invalidation can wait for a read, and uses the session.
-  Task<> stop_invalidations();
+  // Call it before the first request, and after the start of the watchdog.
+  void attach_session(fuse_session* session);
+  // True if the session has a request although its device may not be readable.
+  [[nodiscard]] bool has_forwarded_request() const { return request_reader_->has_forwarded_request(); }
 
  private:
   using NodeId = fuse_ino_t;
@@ -40,6 +43,11 @@ class SnapshotFileSystem {
     std::uint64_t lookup_count = 0;
   };
   using NodePointer = std::shared_ptr<Node>;
+
+  struct OpenNode {
+    std::uint64_t handle_count = 0;
+    std::shared_ptr<WatchdogEntry> watchdog_entry;
+  };
 
   struct DirectoryHandle {
     explicit DirectoryHandle(EventLoop& loop) : readers(loop, 1) {}
@@ -61,10 +69,10 @@ class SnapshotFileSystem {
   // True if the kernel can grant a caller more than `inode` does, so each of its checks must send a GETATTR.
   [[nodiscard]] bool needs_call_checks(const Attributes& inode) const;
   [[nodiscard]] double get_attribute_timeout(const Attributes& inode) const;
-  // A mapping causes no request, so this keeps the lease while files are open, and removes their pages after
-  // an eviction.
+  // Keeps the lease while files are open.
   Task<> watch_open_files();
-  Task<> invalidate_pages(NodeId node_id);
+  void extend_watchdog_entries();
+  void add_file_handle(const Attributes& file);
   void release_file(NodeId node_id);
   void forget_node(NodeId node_id, std::uint64_t lookup_count);
   Task<Status> look_up_name(Request& request, const Node& parent, std::string name);
@@ -86,15 +94,15 @@ class SnapshotFileSystem {
 
   Client& client_;
   KernelCaller& kernel_;
+  Watchdog& watchdog_;
   SnapshotReader reader_;
-  SnapshotLease lease_{reader_};
+  SnapshotLease lease_{reader_, [this] { extend_watchdog_entries(); }};
   bool squashes_root_;
   fuse_session* session_ = nullptr;
-  bool is_invalidating_ = false;
-  bool is_stopping_ = false;
+  std::optional<RequestReader> request_reader_;
   GenerationCache<InodeId, posix::AttributeList> recent_extended_attributes_{64};
   GenerationCache<InodeId, std::shared_ptr<const IntervalSet>> recent_data_chunks_{64};
-  absl::flat_hash_map<NodeId, std::uint64_t> open_file_counts_;
+  absl::flat_hash_map<NodeId, OpenNode> open_nodes_;
   absl::flat_hash_map<NodeId, NodePointer> nodes_;
   absl::flat_hash_map<std::uint64_t, std::shared_ptr<DirectoryHandle>> directory_handles_;
   std::uint64_t last_handle_id_ = 0;

@@ -7,13 +7,15 @@ namespace {
 
 // The kernel rounds a timeout up, and counts it from its receipt of the reply.
 constexpr Duration kTerm = kLongWatchTerm - 400ms;
-constexpr Duration kRenewalPeriod = kTerm / 4;
+// The pages must not expire while a renewal moves on from a silent set.
+constexpr Duration kRenewalPeriod = kTerm / 10;
 
 }  // namespace
 
-SnapshotLease::SnapshotLease(const SnapshotReader& reader)
+SnapshotLease::SnapshotLease(const SnapshotReader& reader, Callback on_renewal)
     : reader_(reader),
       loop_(reader.get_router().get_loop()),
+      on_renewal_(std::move(on_renewal)),
       answering_slot_(get_slot(reader.get_root_id())),
       expiry_time_(loop_.now()),
       next_renewal_time_(loop_.now()),
@@ -41,11 +43,14 @@ void SnapshotLease::start_renewal() {
   if (loop_.now() < next_renewal_time_) return;
   next_renewal_time_ = loop_.now() + kRenewalPeriod;
   const Router& router = reader_.get_router();
-  const auto slot = static_cast<Slot>(renewing_set_ids_.contains(router.find_owner(answering_slot_))
-                                          ? loop_.generate_random() % kSlotCount
-                                          : answering_slot_);
-  const SetId set_id = router.find_owner(slot);
-  if (renewing_set_ids_.insert(set_id).second) renewals_.spawn(renew_at_slot(slot, set_id));
+  const std::uint64_t first_slot = renewing_set_ids_.contains(router.find_owner(answering_slot_))
+                                       ? loop_.generate_random() % kSlotCount
+                                       : answering_slot_;
+  for (std::uint64_t index = 0; index < kSlotCount; ++index) {
+    const auto slot = static_cast<Slot>((first_slot + index) % kSlotCount);
+    const SetId set_id = router.find_owner(slot);
+    if (renewing_set_ids_.insert(set_id).second) return renewals_.spawn(renew_at_slot(slot, set_id));
+  }
 }
 
 Task<> SnapshotLease::renew_at_slot(Slot slot, SetId set_id) {
@@ -57,6 +62,7 @@ Task<> SnapshotLease::renew_at_slot(Slot slot, SetId set_id) {
   if (last_status_) {
     answering_slot_ = slot;
     expiry_time_ = std::max(expiry_time_, reply.send_time + kTerm);
+    on_renewal_();
   }
   renewal_ended_.notify_all();
 }

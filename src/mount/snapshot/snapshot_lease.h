@@ -13,12 +13,14 @@ namespace shoal {
 
 class SnapshotLease {
  public:
-  explicit SnapshotLease(const SnapshotReader& reader);
+  // Calls `on_renewal` after each renewal, before any waiter continues.
+  SnapshotLease(const SnapshotReader& reader, Callback on_renewal);
 
   // Succeeds if the lease has been valid at some time during the call.
   Task<Status> wait_until_valid();
   // For the timeouts of the kernel's caches. It is never negative.
   [[nodiscard]] Duration get_remaining_time() const;
+  [[nodiscard]] MonotonicTime get_expiry_time() const { return expiry_time_; }
 
  private:
   // Asks the set that answered last, or another one if that has a renewal in flight.
@@ -27,6 +29,7 @@ class SnapshotLease {
 
   const SnapshotReader& reader_;
   EventLoop& loop_;
+  Callback on_renewal_;
   Slot answering_slot_;
   MonotonicTime expiry_time_;
   MonotonicTime next_renewal_time_;

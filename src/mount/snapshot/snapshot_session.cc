@@ -1,7 +1,7 @@
 #include "mount/snapshot/snapshot_session.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fcntl.h>
+#include <linux/fuse.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -12,7 +12,7 @@
 
 namespace shoal {
 
-Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& kernel,
+Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                             const MountOptions& options, bool squashes_root,
                             const std::function<void()>& report_ready) {
   if (!options.metrics_address.empty())
@@ -27,35 +27,49 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   client.describe_process(options.mount_point.string());
 
   fuse_session* session = nullptr;
-  MountPoint mount_point{.initial_path = options.mount_point};
   fuse_buf buffer = {};
   // The file system ends first, because its unfinished operations reply when they are cancelled.
   const absl::Cleanup end_session = [&] {
     std::free(buffer.mem);  // NOLINT(cppcoreguidelines-no-malloc): libfuse allocates it.
     if (session == nullptr) return;
-    unmount_fuse_session(session, mount_point);
+    unmount_fuse_session(session, kernel.get_mount_point());
     fuse_session_destroy(session);
   };
-  SnapshotFileSystem file_system(client, kernel, reader, std::move(root), squashes_root);
+  SnapshotFileSystem file_system(client, kernel, watchdog, reader, std::move(root), squashes_root);
   SHOAL_CO_TRY(mount_fuse_session(options.mount_point, make_fuse_options(options),
                                   SnapshotFileSystem::make_operation_table(), &file_system, session));
-  mount_point.device = get_file_id(AT_FDCWD, options.mount_point).first;
-  SHOAL_CO_TRY(kernel.attach_mount_point(mount_point));
-  file_system.set_session(session);
-  const Promise<bool> ended(loop);
-  const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(fuse_session_fd(session), [&] {
-    const int size = fuse_session_receive_buf(session, &buffer);
-    if (size > 0) fuse_session_process_buf(session, &buffer);
-    if (size <= 0 && size != -EAGAIN && size != -EINTR) ended.set_value(true);
+  const int descriptor = fuse_session_fd(session);
+  SHOAL_CO_TRY(kernel.attach_device(descriptor, options.mount_point));
+  SHOAL_CO_TRY(watchdog.start_process(descriptor, kernel.get_mount_point().device));
+  file_system.attach_session(session);
+  const Promise<Status> ended(loop);
+  const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(descriptor, [&] {
+    do {
+      const int size = fuse_session_receive_buf(session, &buffer);
+      if (size <= 0 && size != -EAGAIN && size != -EINTR) ended.set_value({});
+      if (size <= 0) return;
+      const auto* header = static_cast<const fuse_in_header*>(buffer.mem);
+      if (header->opcode == FUSE_NOTIFY_REPLY) {
+        watchdog.record_marker(header->unique);
+      } else {
+        fuse_session_process_buf(session, &buffer);
+      }
+    } while (file_system.has_forwarded_request());
   });
-  loop.set_termination_handler([ended] { ended.set_value(true); });
+  const auto supervise_watchdog = [&]() -> Task<> {
+    const Status failure = co_await watchdog.supervise_process(loop);
+    ended.set_value(failure);
+  };
+  TaskScope supervisor;
+  supervisor.spawn(supervise_watchdog());
+  loop.set_termination_handler([ended] { ended.set_value({}); });
   loop.get_logger().info("process {} serves a snapshot at {}", ::getpid(), options.mount_point.string());
   report_ready();
-  co_await ended.get_future();
-  co_await file_system.stop_invalidations();
+  const Status status = co_await ended.get_future();
+  watchdog.keep_entries();
   loop.set_termination_handler([] {});
   loop.get_logger().info("unmounted {}", options.mount_point.string());
-  co_return {};
+  co_return status;
 }
 
 }  // namespace shoal

@@ -2,7 +2,7 @@
 
 With --control, the mount keeps running.
 """
-# Properties: seconds=20
+# Properties: seconds=45
 import json
 import os
 import signal
