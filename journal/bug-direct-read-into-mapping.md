@@ -49,3 +49,5 @@ Unrelated calls were 15 to 20% slower in the last run too. No request shows that
 
 **Tests.** `mount/direct-read-ends-during-writeback`, `mount/direct-read-into-mapping-is-lost` and its variant `remapped` fail without their fixes.
 The last two now accept `SIGBUS` for a read that outlasts the removal. They also require the bytes of one that ends after 1 s, and no error for a stalled read into other memory.
+`mount/direct-read-into-saved-page-is-lost` shows the third open case (K3), as an expected failure.
+No fix was built for it. A search before every removal would be a new inspection of callers, which has deadlocked a mount before, and it would still miss asynchronous reads.

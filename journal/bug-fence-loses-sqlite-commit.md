@@ -17,7 +17,7 @@ Failing every lease that exists at the fence would kill the first process that r
 
 **Cost.** Survivors get `SIGBUS`, also if a dead holder had modified no page. The mount's fills of [the holder's pages](bug-late-fence-kills-users-of-mapping.md) fail until it has no descriptor of the file.
 
-**Remaining.** A holder that takes its first lock after its last page request passes no loss on through that lock. SQLite locks before it maps.
+A holder that took its first lock after its last page request passed no loss on through that lock (K113). [That is fixed](bug-old-page-lease-loses-sqlite-commit.md).
 
 **Tests.** `caches/fence-loses-sqlite-commit` and `.killed`, and the scenario `store-loss-after-fence`. The original script required the survivor's statement to succeed.
 The test instead allows a failure, checks every answer, adds both kinds of new connection, and requires recovery.

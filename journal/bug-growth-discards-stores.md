@@ -11,6 +11,8 @@ Delaying READs until the caller has returned was rejected on paper: the caller w
 
 **Cost.** One notification for each such call. A growing `ftruncate` no longer removes every page.
 
-**Remaining, from reading, on Linux 6.12.** A SETATTR without a size can carry another mount's growth whose raise is still pending.
+**Remaining, from reading, on Linux 6.12.** A SETATTR without a size can carry another mount's growth whose raise is still pending (K113).
+Its reply waits for the pass that raises the size, so a further pass would have to set a greater size just before that reply. An instrumented mount never had a pending raise
+in 24,000 replies to `fchmod` on Linux 7.3, beside one and three growing mounts, and lost none of 3,000 stores. No test shows it, so the code is unchanged.
 
 **Tests.** `mount/growth-discards-stores` in `tests/faults`, and `MappedStoresTest.BeyondTheEndAreDiscardedByGrowth`.

@@ -33,6 +33,15 @@ Safer buffering was tried first, and cannot keep the promise:
 
 Even with a mark, the program would exit with 0. `redirection-loses-output-under-faults.write-behind` shows these cases as an expected failure.
 
+Two more remedies were built as prototypes, and run with that test:
+
+| Prototype | Silent losses that remain | Why it was discarded |
+|---|---|---|
+| Repeat a save that has timed out, while the lease holds | Quota, partition and eviction | Every call that waits for the writes then outlasts `request_timeout`, and so would `shoal cp`. `lost-buffered-write-fails-later-calls` fails, because its calls succeed. A wait with a timeout needs an error path at about 30 callers, which order their changes behind the writes |
+| After a loss, the client marks the file as suspect | Eviction | Content that `fsync` had confirmed gives `EIO` too, also for a program that has handled the error. `lost-buffered-write-fails-later-calls` fails in that read. A mark that waits for an outage can hit a file that another client has rewritten |
+
+Not built: a mark only for a file that was never synced, on the condition that it is unchanged since the writer's last commit. It needs a new request, and cannot cover an eviction.
+
 ## The guards of the option
 
 | Long-standing shortage | Mistake | Rule |

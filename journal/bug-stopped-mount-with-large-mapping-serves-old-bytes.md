@@ -29,3 +29,6 @@ The bound is an estimate. Only a confirmation by the watchdog would be exact, an
 - if the removal takes longer than that, as for tens of GiB or hundreds of processes;
 - with about 100,000 open files, each of which is small;
 - if the leader changes while the mount is silent, because the log has no permits.
+
+An attempt to show the second case with 100,000 mapped files took 343 s to create and map them on an overloaded host, and had no result after 500 s. No fix was built for the first two cases:
+the watchdog's work has no bound, so only a limit on a mount's open files and pages, or a longer delay by a dead client, would end them.

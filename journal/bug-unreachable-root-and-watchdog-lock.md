@@ -11,3 +11,6 @@ A model that tested the mount independently found both. The first is open, and t
 The first append through `fcntl` or `RWF_APPEND` during an outage can then fail with `EBUSY` there, where it waited.
 
 For appenders the choice stays (the variant `append`, expected to fail on those kernels). The lock cannot admit a `close` and exclude an append, and a line that a shell fails to append is worse than an exit that waits for the outage.
+
+**Failed attempt.** A prototype opened `O_APPEND` descriptors with `FOPEN_NOFLUSH`, with which `close` takes no lock. On Linux 6.12 the variant passed.
+But FLUSH is also the only sign that a `close` has released the process's `fcntl` locks: after the `close` of a duplicate, another mount got `EAGAIN`, on 6.12 and 7.3.

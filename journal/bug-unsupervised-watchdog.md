@@ -14,7 +14,8 @@ saves its mappings and ends with an error. The first script and `WatchExpiryTest
 
 - **`mount/killed-mount-and-watchdog-never-exit`.** `fuse_dev_release` aborts a connection only when its last device closes. A thread in
   `fuse_launder_folio` cannot be killed, and its `write` holds a device. Only a surviving process could abort the connection, and a service manager kills all
-  of them. `FUSE_REQUEST_TIMEOUT` would also end long lock waits. `umount -f` ends the hang. The single hang after a kill of the mount alone was not examined.
+  of them. A prototype requested `FUSE_REQUEST_TIMEOUT` with the minimum of 15 s (K74). The script passed, but a `flock` that waited for another mount aborted its healthy mount after 15.2 s.
+  `fuse_check_timeout` exempts no kind of request, so any value limits lock waits, pauses and outages, and the abort drops unsaved stores. `umount -f` ends the hang. The single hang after a kill of the mount alone was not examined.
 - **K72.** Reproduced by `caches/fenced-mount-serves-lost-stores`. The kernel keeps a modified page valid until its writeback is answered. The watchdog
   cannot know whether the mount has been fenced, so failing that writeback would lose stores that a short pause keeps.
   In a prototype, the watchdog forwarded the WRITE to the mount and acknowledged it, 6 s after the expiry. The script passed. But when the stopped mount was then

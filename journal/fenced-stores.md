@@ -31,3 +31,8 @@ A load that waits for the stopped mount keeps it reading.
 | Answer only if no read has pinned the page | `/proc` shows only synchronous reads of visible threads. The unanswered WRITE also protects AIO, `io_uring` and other PID namespaces |
 | Report lost stores after every such answer | It equals a failed WRITE: each pause or outage of 9 s would give errors |
 | Keep references to the pages in a pipe, and copy them after the commit | It may be exact. It needs a pipe buffer for each page, shared with the mount, and was not built |
+
+## Failing the WRITE
+
+A later prototype for K21 let the watchdog fail the unanswered requests 8 s after the expiry. `sendfile` then gave `EIO` instead of the lost stores.
+But `mount/disk-read-into-mapping-of-stopped-mount` failed in `msync`: a pause lost stores that no other client needed. The watchdog cannot know of a fence, so it was discarded.
