@@ -13,32 +13,37 @@ namespace {
 constexpr Duration kWaitTimeout = 10s;
 constexpr Duration kPollInterval = 10ms;
 
-FileDescriptor open_parent(const std::filesystem::path& mount_point) {
-  return FileDescriptor(::open(mount_point.parent_path().c_str(), O_RDONLY | O_DIRECTORY));
-}
+struct LockTarget {
+  FileDescriptor directory;
+  struct flock lock;
+};
 
-struct flock make_lock(const std::filesystem::path& mount_point, decltype(flock::l_type) type) {
-  return {.l_type = type,
-          .l_whence = SEEK_SET,
-          .l_start = static_cast<std::uint32_t>(hash_bytes(mount_point.filename().native())),
-          .l_len = 1};
+LockTarget open_lock_target(const std::filesystem::path& mount_point, decltype(flock::l_type) type) {
+  std::filesystem::path ancestor = mount_point;
+  FileDescriptor directory;
+  while (!directory && ancestor.has_relative_path()) {
+    ancestor = ancestor.parent_path();
+    directory = FileDescriptor(::open(ancestor.c_str(), O_RDONLY | O_DIRECTORY));
+  }
+  const auto offset =
+      static_cast<std::uint32_t>(hash_bytes(mount_point.lexically_relative(ancestor).native()));
+  return {std::move(directory), {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1}};
 }
 
 }  // namespace
 
 FileDescriptor acquire_unmount_lock(const std::filesystem::path& mount_point) {
-  FileDescriptor parent = open_parent(mount_point);
-  const struct flock lock = make_lock(mount_point, F_RDLCK);
-  ::fcntl(parent.get(), F_OFD_SETLK, &lock);
-  return parent;
+  LockTarget target = open_lock_target(mount_point, F_RDLCK);
+  ::fcntl(target.directory.get(), F_OFD_SETLK, &target.lock);
+  return std::move(target.directory);
 }
 
 Status wait_for_unmount_lock(const std::filesystem::path& mount_point) {
-  const FileDescriptor parent = open_parent(mount_point);
+  const LockTarget target = open_lock_target(mount_point, F_WRLCK);
   for (const MonotonicTime deadline = read_monotonic_clock() + kWaitTimeout;
        read_monotonic_clock() < deadline; std::this_thread::sleep_for(kPollInterval)) {
-    struct flock lock = make_lock(mount_point, F_WRLCK);
-    if (::fcntl(parent.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+    struct flock lock = target.lock;
+    if (::fcntl(target.directory.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
   }
   // Any user can take the lock, but fusermount3 refuses that user the unmount of root's mount.
   if (::getuid() == 0) return {};

@@ -2,8 +2,8 @@
 //
 // The exiting mount takes the lock, and then checks that the path is still its own. A new mount finds the
 // path vacant, and then waits until nobody has the lock. So either that check fails, or the new mount waits.
-// The lock is an OFD read lock on the parent directory, at an offset that depends on the path's last name. It
-// has no effect if the process may not read that directory.
+// The lock is an OFD read lock on the nearest readable ancestor, at an offset that depends on the rest of the
+// path. Mounts of one user thus agree on it.
 #pragma once
 
 #include <filesystem>

@@ -1,14 +1,16 @@
 """A mount without CAP_SYS_ADMIN gets SIGTERM, and its user replaces it before its fusermount3 has started.
 
 The new mount must stay. A wrapper delays the old mount's fusermount3. With --control, the new mount starts after it.
+With --unreadable-parent, the user may only search the parent directory. With --foreign, the new mount is not ShoalFS.
 """
-# Properties: seconds=10
+# Properties: seconds=10 variant=unreadable-parent,foreign
 import os
 import shutil
 import subprocess
+import sys
 
 from harness import IS_CONTROL, SHOAL, Cluster, read_file, require_within, run_command, run_test, wait_until, write_file
-from harness.service_user import SERVICE_PREFIX, add_service_mount
+from harness.service_user import SERVICE_ID, SERVICE_PREFIX, add_service_mount
 
 WRAPPER = """#!/bin/sh
 if [ "$1" = -u ]; then
@@ -31,6 +33,8 @@ def check_promise():
     run_command("mount", "--bind", wrapper, shutil.which("fusermount3"))
     old_mount = add_service_mount(cluster, "allow_other")
     path = old_mount.path
+    if "--unreadable-parent" in sys.argv:
+        os.chmod(os.path.dirname(path), 0o711)
 
     def is_mounted():
         return f" {path} ".encode() in read_file("/proc/self/mounts")
@@ -46,6 +50,9 @@ def check_promise():
     if IS_CONTROL:
         finish_old_mount()
     command = [*SERVICE_PREFIX, SHOAL, "mount", "--config", cluster.client_config, "-o", "allow_other", path]
+    if "--foreign" in sys.argv:
+        options = f"fd=3,rootmode=40000,user_id={SERVICE_ID},group_id={SERVICE_ID}"
+        command = ["sh", "-c", f"mount -i -t fuse -o {options} foreign {path} 3<>/dev/fuse"]
     new_mount = subprocess.Popen(command)
     wait_until(lambda: new_mount.poll() is not None, 3)
     finish_old_mount()
