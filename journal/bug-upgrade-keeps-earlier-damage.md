@@ -14,8 +14,6 @@ A model that tested the operator's tools independently wrote `upgraded-backup-ke
 
 **Test.** The script, which builds both kinds of damage directly, and makes the first run fail.
 
-## Access times (open)
+## Access times
 
-The same model pointed out that a purge trusts the access times whose updates [0.4.0 dropped](bug-lost-access-times.md). This follows from the code, and has not been run.
-Such a read left no record, so the file equals one that nobody has read: nothing can repair it, and no test can tell the two apart.
-A purge could refuse an age that reaches back before the upgrade. That would stop every scheduled purge for its whole age, and needs a record of the upgrade's time. It is not built.
+See [bug-purge-trusts-incomplete-access-times.md](bug-purge-trusts-incomplete-access-times.md).

@@ -5,7 +5,12 @@
 namespace shoal {
 namespace {
 
-Status read_state(const pb::SetRequest& /*request*/, const ReadContext& /*context*/) { return {}; }
+Status read_state(const pb::SetRequest& request, const ReadContext& context) {
+  if (request.ping().checks_access_times())
+    context.response.set_access_times_complete_since(
+        context.state.get_counters().access_times_complete_since());
+  return {};
+}
 
 Task<Status> wait_for_commits(LeaderContext& context) {
   // Below the sender's attempt timeout, so that its repeated requests do not accumulate.
@@ -26,6 +31,11 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     // A request for slots that have moved must be redirected without the wait.
     SHOAL_CO_TRY(co_await begin_read(leader, call));
     SHOAL_CO_TRY(co_await wait_for_commits(leader.context));
+  }
+  // The first command after an upgrade sets access_times_complete_since.
+  if (const SetState& state = leader.context.state;
+      call.request.ping().checks_access_times() && state.get_counters().command_version() < 4) {
+    SHOAL_CO_TRY(co_await raise_clock(leader.context, state.get_clock() + 1));
   }
   co_return co_await serve_read(leader, call);
 }

@@ -25,7 +25,7 @@ Error make_fence_error() { return {ErrorCode::kUnavailable, "a recovery of the v
 Status RecoveryFence::start_request(SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
   positions_ = request.positions();
   request.clear_positions();
-  if (request.has_ping()) return {};
+  if (request.has_ping() && !request.ping().checks_access_times()) return {};
   SHOAL_TRY(check_incarnation(leader, peer, request));
   PositionTracker& tracker = leader.context.positions;
   // A revived set may repeat the positions of its lost history.

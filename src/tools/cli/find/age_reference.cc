@@ -1,5 +1,6 @@
 #include "tools/cli/find/age_reference.h"
 
+#include "base/settings/quantity.h"
 #include "routing/reachability.h"
 #include "tools/cli/output.h"
 
@@ -10,8 +11,9 @@ constexpr Duration kMaxClockDifference = 1min;
 
 }  // namespace
 
-Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router) {
-  AgeReference reference(router);
+Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router,
+                                                         std::optional<Duration> access_period) {
+  AgeReference reference(router, access_period);
   std::vector<ClockSample> samples;
   const auto sample_owner = [&](SlotSet slots) -> Task<bool> {
     const Status status = co_await run_while_reachable(router, slots, reference.fetch_samples(slots, samples),
@@ -29,6 +31,7 @@ Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router) {
   }
   reference.earliest_ = std::ranges::min(samples, {}, &ClockSample::wall_time);
   for (const ClockSample& sample : samples) SHOAL_CO_TRY(check_lead(sample, reference.earliest_));
+  SHOAL_CO_TRY(reference.check_access_times(samples));
   co_return std::move(reference);
 }
 
@@ -44,6 +47,7 @@ Task<Status> AgeReference::check_clocks(std::vector<InodeId> inode_ids) {
     SHOAL_CO_TRY(check_lead(sample, earliest_));
     SHOAL_CO_TRY(check_lead(earliest_, sample));
   }
+  SHOAL_CO_TRY(check_access_times(samples));
   // No file may count as older than the clock of its set makes it.
   const Duration lag = get_time() - std::ranges::min(samples, {}, &ClockSample::wall_time).wall_time;
   if (lag > 0s) co_await sleep_for(router_->get_loop(), lag);
@@ -54,12 +58,12 @@ Task<Status> AgeReference::check_clocks(std::vector<InodeId> inode_ids) {
 
 Task<Status> AgeReference::fetch_samples(SlotSet slots, std::vector<ClockSample>& samples) {
   pb::SetRequest request;
-  request.mutable_ping();
+  request.mutable_ping()->set_checks_access_times(access_period_.has_value());
   SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
                   co_await router_->call_owners(std::move(slots), std::move(request)));
   for (const SetReply& reply : replies) {
     samples.push_back({reply.set_id, Duration(reply.response.leader_time().agreed_time()), reply.send_time,
-                       router_->get_loop().now()});
+                       router_->get_loop().now(), Duration(reply.response.access_times_complete_since())});
   }
   co_return {};
 }
@@ -72,6 +76,18 @@ Status AgeReference::check_lead(const ClockSample& sample, const ClockSample& ot
                     "the ages of files are unknown, since the clocks of set {} are {} ahead of those of set "
                     "{}; `shoal status` names the servers to correct",
                     sample.set_id, format_rounded_duration(min_lead), other.set_id);
+}
+
+Status AgeReference::check_access_times(const std::vector<ClockSample>& samples) const {
+  const ClockSample latest = std::ranges::max(samples, {}, &ClockSample::access_times_complete_since);
+  if (!access_period_ || latest.access_times_complete_since == 0s) return {};
+  const Duration missing_time = *access_period_ - (get_time() - latest.access_times_complete_since);
+  if (missing_time <= 0s) return {};
+  return make_error(
+      ErrorCode::kNotPermitted,
+      "--delete cannot rely on --not-accessed-for {} for another {}: set {} may lack the access "
+      "times of reads before its upgrade or revival. List the files without --delete, and check them",
+      format_duration(*access_period_), format_rounded_duration(missing_time), latest.set_id);
 }
 
 }  // namespace shoal

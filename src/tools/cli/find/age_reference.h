@@ -8,12 +8,13 @@ namespace shoal {
 
 class AgeReference {
  public:
-  // Takes the earliest wall time of the sets that are reachable. Fails if their clocks differ.
-  static Task<Result<AgeReference>> fetch_from_sets(Router& router);
+  // Takes the earliest wall time of the sets that are reachable. Fails if their clocks differ, or if one may
+  // lack the access time of a read within the last `access_period`.
+  static Task<Result<AgeReference>> fetch_from_sets(Router& router, std::optional<Duration> access_period);
 
   [[nodiscard]] Duration get_time() const { return earliest_.wall_time; }
   // Call it before judging the ages of `inode_ids`. Waits for those of their sets that were unreachable at
-  // the start, and fails if the clocks of one differ.
+  // the start, and fails as fetch_from_sets does.
   Task<Status> check_clocks(std::vector<InodeId> inode_ids);
 
  private:
@@ -22,14 +23,18 @@ class AgeReference {
     Duration wall_time{};
     MonotonicTime send_time;
     MonotonicTime receive_time;
+    Duration access_times_complete_since{};
   };
 
-  explicit AgeReference(Router& router) : router_(&router) {}
+  AgeReference(Router& router, std::optional<Duration> access_period)
+      : router_(&router), access_period_(access_period) {}
 
   Task<Status> fetch_samples(SlotSet slots, std::vector<ClockSample>& samples);
   static Status check_lead(const ClockSample& sample, const ClockSample& other);
+  [[nodiscard]] Status check_access_times(const std::vector<ClockSample>& samples) const;
 
   Router* router_;
+  std::optional<Duration> access_period_;
   ClockSample earliest_;
   SlotSet checked_slots_;
 };

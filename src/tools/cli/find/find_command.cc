@@ -80,7 +80,9 @@ class FindCommand {
     Duration now{};
     decltype(tree::FileSearch::check_clocks) check_clocks;
     if (options_.criteria.has_age_limit() || options_.prints_histograms) {
-      SHOAL_CO_ASSIGN(age_reference_, co_await AgeReference::fetch_from_sets(router));
+      const std::optional<Duration> access_period =
+          options_.removes_files ? options_.criteria.min_access_age : std::nullopt;
+      SHOAL_CO_ASSIGN(age_reference_, co_await AgeReference::fetch_from_sets(router, access_period));
       now = age_reference_->get_time();
       check_clocks = std::bind_front(&AgeReference::check_clocks, &*age_reference_);
     }
