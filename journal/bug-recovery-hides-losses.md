@@ -46,4 +46,7 @@ A widening takes twice as many requests. A survivor that missed a recovery also 
 
 A confirmed source's repeated handoff passes its loss on only if the destination knows of the cancellation, since nothing else proves a loss in those slots.
 
-A replacement that has a former member's name and address, while that member still runs, starts no wait. Waiting after every revival would add 28 s to each.
+## Replacements with a former member's name and address
+
+They started no wait, although that member could still run behind a partition, as a cloned virtual machine does. No heartbeat proves that it has stopped, so every revival now waits
+for the witness leases, as does a recovery that a restored store starts. That adds up to 28 s. `revival-trusts-reused-addresses` checks the wait; it runs no two servers at one address.

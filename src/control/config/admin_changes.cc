@@ -111,14 +111,8 @@ class AdminPlanner {
   Status revive_set(const pb::ConfigRequest& request, std::uint64_t incarnation_id) {
     SHOAL_TRY(plan_set_revival(monitor_, request.revive_set(), request.dry_run(), change_));
     plan_recovery(configuration_, incarnation_id, /*checks_all_files=*/false, change_);
-    // A member may also still run if a server at another address has taken its name.
-    const auto may_run = [this](const pb::RaftMember& member) {
-      const pb::Heartbeat* heartbeat = monitor_.find_heartbeat(member.name());
-      return heartbeat == nullptr || heartbeat->server().address() != member.address();
-    };
-    if (!request.revive_set().lost_server_names().empty() ||
-        std::ranges::any_of(change_.sets(0).revival().revoked_members(), may_run))
-      change_.mutable_volume()->mutable_recovery()->set_has_silent_members(true);
+    // No heartbeat proves that a former member has stopped: another server can have its name and address.
+    change_.mutable_volume()->mutable_recovery()->set_has_silent_members(true);
     return {};
   }
 

@@ -31,6 +31,7 @@ def check_promise():
         arguments = ["revive-set", 1, "--accept-data-loss"]
         require_within(lambda: cluster.run_admin(*arguments, is_quiet=True).returncode == 0, 60, "the revival")
     require_within(lambda: cluster.get_set(1)["health"] == "healthy", 60, "the health of set 1")
+    require_within(lambda: cluster.get_status()["health"] != "recovering", 60, "the end of the recovery")
     require(count_read_results(cluster, paths, 400_000) == {"intact": len(paths)}, "set 1 does not serve")
 
     cluster.stop_nodes(*destination_names)

@@ -39,6 +39,7 @@ def check_promise():
         "no revival",
     )
     require(wait_until(lambda: cluster.get_set(1)["health"] == "healthy", 30), "the revived set is not healthy")
+    require(wait_until(lambda: cluster.get_status()["health"] != "recovering", 60), "the recovery has not ended")
     result = cluster.run_admin("fsck", "--scrub", "--request-timeout", "4s")
     if result.returncode != 0 and paths[3] not in result.stdout:
         return f"fsck does not name {paths[3]}, and health={cluster.get_status()['health']}: {result.stdout}"
