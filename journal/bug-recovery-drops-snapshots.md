@@ -18,5 +18,4 @@ Now only the home narrows a retention. A loss or a handoff adds a gap of slots a
 **Costs.** The history of a gap is kept until the home lets its epochs expire. An idle set with a retention commits one entry every 10 s.
 Command version 4 changes how a loss and a handoff apply. The lists of epochs that earlier entries wrote stay until they expire.
 
-**Not changed.** Schedules continue while a set is down, and `--keep` counts the snapshots that a later revival makes stale. The home cannot know of that loss when it expires their predecessors.
-Pausing the schedules was rejected on paper: an outage usually ends without a loss, and the manual promises that they continue.
+Schedules during an outage have [their own entry](bug-schedule-displaces-exact-snapshots.md).

@@ -5,6 +5,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/operation_executor.h"
 #include "simulation/scenario.h"
+#include "simulation/set_loss.h"
 #include "simulation/snapshot_workload.h"
 
 namespace shoal::simulation {
@@ -370,6 +371,60 @@ void run_snapshot_policy(Simulation& simulation) {
   bed.finish_scenario();
 }
 
+// The snapshots that a schedule takes while a set is down give ESTALE after its revival, and displace no
+// exact one.
+void run_schedule_during_outage(Simulation& simulation) {
+  constexpr int kKeptCount = 2;
+  TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  int client_count = 0;
+  const auto connect_router = [&]() -> Router& {
+    Machine& machine =
+        simulation.add_machine(fmt::format("administrator{}", ++client_count), Role::kAdministrator);
+    Client& client = cluster.start_client(machine, 10min);
+    expect_value(simulation.run_task(client.connect(1min)), "connect");
+    return client.get_router();
+  };
+  Router* router = &connect_router();
+  const auto fetch_catalog = [&] {
+    return expect_value(simulation.run_task(fetch_snapshot_catalog(*router, 0)), "fetch_snapshot_catalog");
+  };
+  Policy policy;
+  policy.set_replaces_schedules(true);
+  policy.add_schedules()->set_period_s(60);
+  policy.mutable_schedules(0)->set_kept_count(kKeptCount);
+  expect_value(simulation.run_task(set_snapshot_policy(*router, 0, policy)), "set_snapshot_policy");
+  simulation.run_for(4min + 30s - router->estimate_server_time() % 1min);
+  const pb::SnapshotCatalog exact_catalog = fetch_catalog();
+  expect_true(exact_catalog.snapshots_size() == kKeptCount, "the schedule has {} snapshots",
+              exact_catalog.snapshots_size());
+
+  std::vector<SetLoss> losses;
+  losses.emplace_back(test_bed, 3 - router->find_owner(0), SetLoss::Kind::kLeader);
+  for (Node* node : std::span(losses[0].members).subspan(1)) node->machine.crash();
+  simulation.run_for(6min);
+  const pb::SnapshotCatalog outage_catalog = fetch_catalog();
+  expect_true(
+      outage_catalog.snapshots_size() <= 2 * kKeptCount &&
+          outage_catalog.snapshots().rbegin()->time() >= (router->estimate_server_time() - 1min).count(),
+      "the snapshots during the outage are {}", outage_catalog.ShortDebugString());
+
+  recover_sets(test_bed, losses);
+  router = &connect_router();
+  // Each exact snapshot stays until a later exact one replaces it.
+  for (int step = 0; step < 24; ++step, simulation.run_for(10s)) {
+    const pb::SnapshotCatalog catalog = fetch_catalog();
+    const auto exact_count = std::ranges::count_if(catalog.snapshots(), [&](const pb::Snapshot& snapshot) {
+      const SnapshotReader reader(*router, {0, snapshot.epoch()});
+      return static_cast<bool>(simulation.run_task(reader.wait_until_readable(kAllSlots)));
+    });
+    expect_true(exact_count >= kKeptCount, "only {} snapshots are exact: {}", exact_count,
+                catalog.ShortDebugString());
+  }
+  const int snapshot_count = fetch_catalog().snapshots_size();
+  expect_true(snapshot_count <= kKeptCount + 1, "the schedule still has {} snapshots", snapshot_count);
+}
+
 // The clock of the inode's set or of the chunk's set jumps by several epochs just before a truncation. Only
 // the trim and its reply tell the other set of that.
 template <bool IsInodeSetAhead>
@@ -459,6 +514,7 @@ const DirectedScenarios kScenarios{{"snapshots-of-names", run_skewed_clocks<Mix:
                                    {"truncation-ahead-of-chunk", run_truncation_across_epochs<true>},
                                    {"truncation-behind-chunk", run_truncation_across_epochs<false>},
                                    {"snapshot-policy", run_snapshot_policy},
+                                   {"schedule-during-outage", run_schedule_during_outage},
                                    {"snapshot-after-unlink", run_snapshot_after_unlink},
                                    {"volume-full-of-history", run_volume_full_of_history}};
 

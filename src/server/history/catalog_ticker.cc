@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/history/snapshot_verifier.h"
 #include "state/history/snapshot_catalog.h"
 
 namespace shoal {
@@ -38,6 +39,14 @@ Task<> CatalogTicker::log_ticks() {
     pb::SetCommand command;
     command.set_advance_catalogs(is_continuous ? elapsed_time.count() : 0);
     is_previous_tick_logged = static_cast<bool>(to_status((co_await context_.propose(command)).outcome()));
+    if (verification_.empty()) verification_.spawn(run_verification());
+  }
+}
+
+Task<> CatalogTicker::run_verification() {
+  if (const Status status = co_await verify_new_snapshots(context_); !status) {
+    context_.loop.get_logger().debug("the verification of snapshots will be repeated: {}",
+                                     status.error().to_string());
   }
 }
 

@@ -11,9 +11,11 @@ class CatalogTicker {
 
  private:
   Task<> log_ticks();
+  Task<> run_verification();
   Task<> restart_histories();
 
   LeaderContext& context_;
+  TaskScope verification_;  // Runs beside the ticks, since it waits for a set that is down.
   TaskScope tasks_;
 };
 

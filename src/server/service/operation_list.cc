@@ -33,6 +33,7 @@ std::span<const Operation* const> list_operations() {
       &kGetExactTimesOperation,
       &kGetHistorySizeOperation,
       &kGetInodeOperation,
+      &kGetLoggedRetentionsOperation,
       &kGetManyAttributesOperation,
       &kGetPermissionsOperation,
       &kGetProjectOperation,
@@ -103,7 +104,7 @@ std::span<const MaintenanceOperation* const> list_maintenance_operations() {
       &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
       &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
       &kSetShareLeaseOperation,      &kUpdateLeasesOperation,     &kAdvanceCatalogsOperation,
-      &kCollectHistoryOperation,     &kUpdateRetentionsOperation,
+      &kCollectHistoryOperation,     &kUpdateRetentionsOperation, &kVerifySnapshotsOperation,
   };
   return kOperations;
 }

@@ -32,6 +32,7 @@ extern const Operation kGetDirectoryTimeOperation;
 extern const Operation kGetExactTimesOperation;
 extern const Operation kGetHistorySizeOperation;
 extern const Operation kGetInodeOperation;
+extern const Operation kGetLoggedRetentionsOperation;
 extern const Operation kGetManyAttributesOperation;
 extern const Operation kGetPermissionsOperation;
 extern const Operation kGetProjectOperation;
@@ -113,5 +114,6 @@ extern const MaintenanceOperation kRemoveNarrowEntriesOperation;
 extern const MaintenanceOperation kSetShareLeaseOperation;
 extern const MaintenanceOperation kUpdateLeasesOperation;
 extern const MaintenanceOperation kUpdateRetentionsOperation;
+extern const MaintenanceOperation kVerifySnapshotsOperation;
 
 }  // namespace shoal

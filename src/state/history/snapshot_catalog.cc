@@ -29,6 +29,7 @@ void add_snapshot(const SetState& state, pb::SnapshotCatalog& catalog, std::stri
       static_cast<std::int64_t>(get_epoch_end(snapshot.epoch()) - state.get_counters().clock_offset()));
   snapshot.set_period_s(period_s);
   snapshot.set_uptime(catalog.uptime());
+  if (period_s != 0 && state.command_version >= 4) snapshot.set_state(pb::Snapshot::UNVERIFIED);
 }
 
 Status add_manual_snapshot(const SetState& state, pb::SnapshotCatalog& catalog, const std::string& name) {
@@ -105,6 +106,23 @@ void apply_policy(const SetState& state, pb::SnapshotCatalog& catalog,
   catalog.set_undo_window(policy.undo_window());
 }
 
+void expire_snapshots(const SetState& state, pb::SnapshotCatalog& catalog,
+                      const pb::SnapshotSchedule& schedule) {
+  std::uint32_t later_count = 0;
+  std::uint32_t later_exact_count = 0;
+  for (int index = catalog.snapshots_size() - 1; index >= 0; --index) {
+    const pb::Snapshot& snapshot = catalog.snapshots(index);
+    // A snapshot counts once its epoch has ended, so that its predecessor does not expire before it can be
+    // read.
+    if (snapshot.period_s() != schedule.period_s() || get_epoch_end(snapshot.epoch()) > state.get_clock())
+      continue;
+    const bool is_recent = later_count++ < schedule.kept_count();
+    const bool is_recent_and_exact =
+        snapshot.state() == pb::Snapshot::EXACT && later_exact_count++ < schedule.kept_count();
+    if (!is_recent && !is_recent_and_exact) catalog.mutable_snapshots()->DeleteSubrange(index, 1);
+  }
+}
+
 void run_schedule(const SetState& state, pb::SnapshotCatalog& catalog, const pb::SnapshotSchedule& schedule) {
   const Duration period = std::chrono::seconds(schedule.period_s());
   const auto get_period_index = [period](Duration time) { return (time - kPeriodOrigin) / period; };
@@ -124,13 +142,7 @@ void run_schedule(const SetState& state, pb::SnapshotCatalog& catalog, const pb:
     if (find_snapshot(catalog, name) == nullptr)
       add_snapshot(state, catalog, std::move(name), schedule.period_s());
   }
-  // A snapshot counts once its epoch has ended, so that its predecessor does not expire before it can be
-  // read.
-  const auto is_complete = [&](const pb::Snapshot& snapshot) {
-    return is_scheduled(snapshot) && get_epoch_end(snapshot.epoch()) <= state.get_clock();
-  };
-  for (auto count = std::ranges::count_if(snapshots, is_complete); count > schedule.kept_count(); --count)
-    snapshots.erase(std::ranges::find_if(snapshots, is_scheduled));
+  expire_snapshots(state, catalog, schedule);
 }
 
 }  // namespace
@@ -201,6 +213,23 @@ Status advance_catalogs(SetState& state, Duration elapsed_time) {
     } else {
       state.store.remove(make_catalog_key(catalog.project_id()));
     }
+  }
+  return {};
+}
+
+Status verify_snapshots(SetState& state, const pb::VerifySnapshots& request) {
+  for (const pb::VerifySnapshots::Verdict& verdict : request.verdicts()) {
+    if (!state.owns(get_slot(verdict.project_id()))) continue;
+    SHOAL_ASSIGN(std::optional<pb::SnapshotCatalog> catalog, find_catalog(state, verdict.project_id()));
+    if (!catalog) continue;
+    for (pb::Snapshot& snapshot : *catalog->mutable_snapshots()) {
+      if (snapshot.period_s() == 0 || snapshot.epoch() > request.last_epoch()) continue;
+      const bool is_stale = std::ranges::binary_search(verdict.stale_epochs(), snapshot.epoch());
+      snapshot.set_state(is_stale ? pb::Snapshot::STALE : pb::Snapshot::EXACT);
+    }
+    for (const pb::SnapshotSchedule& schedule : catalog->schedules())
+      expire_snapshots(state, *catalog, schedule);
+    put_record(state.store, make_catalog_key(verdict.project_id()), *catalog);
   }
   return {};
 }

@@ -2,6 +2,9 @@
 //
 // Invariant: the retention that a home reports only shrinks, because a new snapshot gets the current epoch
 // and the horizon never exceeds that. Ages count the catalog's uptime, so a jump of a clock expires nothing.
+//
+// A schedule keeps its latest snapshots, and as many of the latest exact ones. The two differ while a set is
+// down, and after a loss.
 #pragma once
 
 #include "state/namespace/set_state.h"
@@ -24,5 +27,6 @@ Status change_snapshots(SetState& state, const pb::ChangeSnapshots& request);
 // Takes and expires scheduled snapshots, advances horizons, and removes the catalogs that have long been
 // empty.
 Status advance_catalogs(SetState& state, Duration elapsed_time);
+Status verify_snapshots(SetState& state, const pb::VerifySnapshots& request);
 
 }  // namespace shoal
