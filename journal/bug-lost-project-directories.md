@@ -12,4 +12,8 @@ A rename onto a lost project's name still gives `EBUSY`, as for an intact one, a
 ## Lost limits and lists of snapshots (K19)
 
 No fix is possible for the loss: a change of a limit involves only the home, so every surviving disk is the same with and without it. The other sets know the epoch of a lost snapshot, but not its name,
-and the root of its tree is in the home's lost period. The recovery now logs each project whose home may have lost changes, so that the administrator knows which to check.
+and the root of its tree is in the home's lost period. The first fix only logged each such project, and `fsck` was clean.
+
+The recovery now marks the record of each project whose home may have lost changes, and of each that it creates again. `fsck` reports `suspect_project` with the path, until `fsck --accept`.
+The test is `revival-hides-lost-project-limit`. The cost is a fault for the projects of that set that have lost nothing.
+The snapshots of `/` have no such record, and a confirmation without a proven loss marks nothing: both are like any other lost change that involved no other set.

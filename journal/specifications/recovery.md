@@ -13,7 +13,7 @@ Two such disks that reach neither could elect a leader of their own. So a leader
 - the store has answered its heartbeat, or
 - another set whose three members answer knows of no later recovery.
 
-A set that lacks a member therefore stops while it reaches neither the store nor a complete set. After a revival with `--lost`, the recovery takes at least 31 s, so that such proofs expire.
+A set that lacks a member therefore stops while it reaches neither the store nor a complete set. After a revival, the recovery takes at least 31 s, so that such proofs expire.
 If all three members of a set that had no survivor return, they serve until the store or another set answers them; step 1 prevents that.
 
 ### Repairs
@@ -35,7 +35,7 @@ The repair may use a full set's reserve. If that is exhausted, files stay withou
 ### Faults
 
 Every fault of a named file or directory is listed, with its paths. Other faults are listed among the first 1,000. All are counted.
-A scrub names the files of the first 10,000 damaged blobs of each server.
+A scrub names the files, or for history the projects, of the first 10,000 damaged blobs of each server.
 
 | Kind | Broken invariant |
 |---|---|
@@ -55,6 +55,7 @@ A scrub names the files of the first 10,000 damaged blobs of each server.
 | `unreserved_chunk` | Each chunk lies in a range that its inode has reserved |
 | `inconsistent_content` | No chunk has a later data epoch than its inode |
 | `suspect_content` | No file is [marked as suspect](../../docs/recovery.md#suspect-files) |
+| `suspect_project` | No project's home may have lost a change of its limits or snapshots |
 | `history` | The [versions](../../docs/snapshots.md#faults) that snapshots need are indexed and disjoint, and have their blobs |
 | `missing_orphan_record` | An inode without links has the record that leads to its removal |
 | `project_id` | The entries and the chunks of an inode have its [project](../../docs/projects.md) |

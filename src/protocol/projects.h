@@ -54,6 +54,7 @@ inline void apply_project_changes(const pb::SetProject& changes, pb::Project& pr
   if (changes.has_max_files()) project.set_max_files(changes.max_files());
   if (changes.removes_max_bytes()) project.clear_max_bytes();
   if (changes.removes_max_files()) project.clear_max_files();
+  if (changes.has_is_suspect()) project.set_is_suspect(changes.is_suspect());
 }
 
 inline bool has_quota(const pb::Project& project) {

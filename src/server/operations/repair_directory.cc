@@ -32,6 +32,7 @@ Status create_lost_directory(SetState& state, InodeId directory_id, ProjectId pr
   if (!is_project_root(inode.attributes())) return {};
   pb::Project project;
   project.set_project_id(project_id);
+  project.set_is_suspect(state.command_version >= 4);
   put_project(state, project);
   return {};
 }

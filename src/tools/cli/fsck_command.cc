@@ -157,7 +157,8 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, Repa
   bool is_first_fault = true;
   bool has_losses = false;
   options.consume_fault = [&](const Fault& fault) {
-    has_losses |= fault.kind == FaultKind::kSuspectContent || fault.kind == FaultKind::kMissingInode;
+    has_losses |= fault.kind == FaultKind::kSuspectContent || fault.kind == FaultKind::kSuspectProject ||
+                  fault.kind == FaultKind::kMissingInode;
     if (!context.prints_json) return print_fault_text(fault);
     print_fault_json(fault, std::exchange(is_first_fault, false));
   };

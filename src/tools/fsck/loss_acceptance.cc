@@ -8,6 +8,7 @@
 #include "client/client.h"
 #include "client/names/lookup.h"
 #include "client/session.h"
+#include "protocol/projects.h"
 #include "tools/admin/file_locator.h"
 #include "tools/fsck/block_map_repair.h"
 #include "tools/fsck/volume_reader.h"
@@ -107,6 +108,8 @@ class LossAcceptor {
     SHOAL_CO_TRY(reply.get_status());
     if (S_ISDIR(entry.file_type))
       pending_directories_.push_back({entry.inode_id, directory.path / entry.name});
+    if (is_project_root(reply.response.inode().attributes()))
+      co_return co_await accept_project(entry.inode_id, directory.path / entry.name);
     if (!reply.response.inode().attributes().is_suspect()) co_return {};
     // The recovery that set the mark has done this, unless it was one of a release up to 0.4.0.
     SHOAL_CO_TRY(co_await repair_block_map(session_, reply.response.inode().attributes()));
@@ -115,6 +118,19 @@ class LossAcceptor {
     reply = co_await session_.call_mutation(get_slot(entry.inode_id), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
     log_acceptance_(directory.path / entry.name, /*is_removed=*/false);
+    co_return {};
+  }
+
+  Task<Status> accept_project(ProjectId project_id, std::filesystem::path path) {
+    const Result<pb::ProjectStatus> status = co_await client_.get_project(project_id);
+    if (status.code() == ErrorCode::kNotFound) co_return {};
+    SHOAL_CO_TRY(status);
+    if (!status->project().is_suspect()) co_return {};
+    pb::SetProject changes;
+    changes.set_project_id(project_id);
+    changes.set_is_suspect(false);
+    SHOAL_CO_TRY(co_await client_.set_project(std::move(changes)));
+    log_acceptance_(path, /*is_removed=*/false);
     co_return {};
   }
 

@@ -53,6 +53,8 @@ std::string_view get_fault_name(FaultKind kind) {
       return "project_id";
     case FaultKind::kProjectUsage:
       return "project_usage";
+    case FaultKind::kSuspectProject:
+      return "suspect_project";
     case FaultKind::kStalledOperation:
       return "stalled_operation";
     case FaultKind::kReplicaMismatch:

@@ -66,6 +66,7 @@ enum class FaultKind : std::uint8_t {
   kMissingOrphanRecord,
   kProjectId,
   kProjectUsage,
+  kSuspectProject,
   kStalledOperation,
   kReplicaMismatch,
   kReplicaUnavailable,

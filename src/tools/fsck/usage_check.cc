@@ -85,6 +85,17 @@ Fault describe_difference(Slot slot, const std::string& key, const pb::ProjectUs
                       parts.project_id, parts.uid, parts.gid, slot, difference.ShortDebugString())};
 }
 
+void check_project_mark(const pb::Record& record, FsckReport& report) {
+  pb::Project project;
+  if (get_table(record.key()) != Table::kProject || !project.ParseFromString(record.value()) ||
+      !project.is_suspect())
+    return;
+  report.add_fault({FaultKind::kSuspectProject,
+                    fmt::format("project {} may have lost changes of its limits, its policy or its snapshots",
+                                project.project_id()),
+                    project.project_id()});
+}
+
 // A mismatch counts only if the rows were read between two equal scans of the inodes.
 Task<Status> check_slot(Router& router, Slot slot, FsckReport& report) {
   std::vector<Fault> suspected_faults;
@@ -118,6 +129,7 @@ Task<Status> check_project_usage(Router& router, const FsckOptions& options, Fsc
   const auto add_page = [&](SetId /*set_id*/, const RecordPage& page) -> Task<Status> {
     options.count_records(page.size());
     for (const pb::Record& record : page) {
+      check_project_mark(record, report);
       visit_amounts(record, [&](const std::string& key, const pb::ProjectUsage& usage) {
         checksums[*find_record_slot(key, std::nullopt)] += compute_checksum(key, usage);
       });
