@@ -48,7 +48,7 @@ with a message that tells the two apart, 4 of 4 runs before the fix gave that er
 
 **Costs.** Every request and reply grows by a position or more, of about 10 bytes. A command writes one small record for each other set whose position has risen.
 A confirmed set waits about 3 s for the leases of dropped entries, and until every other set has answered. Snapshots from its outage still give `ESTALE` in its slots.
-Positions survive a revival, so a set that repeats terms of its lost history can get a [needless recovery](bug-confirmation-after-revival-starts-recovery.md) at a later confirmation.
+Positions survive a revival, which therefore [starts a new range of terms](bug-confirmation-after-revival-starts-recovery.md).
 
 **Open, by reading.** A leader that learned of a dropped handoff, and lost its leadership before its next command, keeps the redirect until the move is repeated. Its requests for those slots then wait.
 

@@ -22,14 +22,12 @@ void raise_position(wire::EntryPosition& position, LogPosition other) {
   position.set_index(other.index);
 }
 
-// Exceeds the terms that a restored disk has forgotten. Those may include the skip of an earlier
-// confirmation, so the count grows with the wall clock, faster than elections raise a term.
+}  // namespace
+
 Term compute_skipped_term_count(const EventLoop& loop) {
   constexpr Term kMinSkippedTermCount = Term{1} << 20U;
   return kMinSkippedTermCount + Duration(loop.get_wall_time_ns()) / 100ms;
 }
-
-}  // namespace
 
 Rejoin::Rejoin(Node& node) : node_(node), save_timer_(node.loop) { renew_incarnation(); }
 

@@ -104,4 +104,8 @@ class Rejoin {
   TaskScope finishing_;
 };
 
+// Exceeds the terms that a restored disk has forgotten. Those may include the skip of an earlier
+// confirmation, so the count grows with the wall clock, faster than elections raise a term.
+Term compute_skipped_term_count(const EventLoop& loop);
+
 }  // namespace shoal::raft

@@ -5,6 +5,9 @@
 namespace shoal::raft {
 namespace {
 
+// A revival skips the terms that so many confirmations in the lost history may have skipped.
+constexpr Term kMaxLostConfirmationCount = 64;
+
 bool can_revive(const Node& node, std::uint64_t version, const std::vector<pb::RaftMember>& members) {
   const bool follows_new_member =
       !node.leader && find_member(members, node.get_known_leader().id()) != nullptr;
@@ -32,8 +35,9 @@ Task<> revive_group(Node& node, std::uint64_t version, std::vector<pb::RaftMembe
   node.loop.get_logger().warn("raft: reviving the group from this replica alone: group_id={} last_index={}",
                               node.get_group_id(), node.engine.get_last_index());
   node.step_down();
-  // The marks of the lost history then belong to earlier terms than the revived log's end.
-  node.observe_term(node.rejoin.get_marked_term());
+  // The marks and positions of the lost history then belong to earlier terms than the revived log's end.
+  node.observe_term(std::max(node.get_term(), node.rejoin.get_marked_term()) +
+                    kMaxLostConfirmationCount * compute_skipped_term_count(node.loop));
   wire::Metadata& metadata = node.metadata.edit();
   revoke_members(metadata, revoked_members, members);
   revoke_members(metadata, list_members(node.memberships.get_latest()), members);
