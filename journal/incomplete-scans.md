@@ -77,5 +77,5 @@ A mismatch fails the rebuild and stops no member. `move-after-rebuild-with-omiss
   A stored sum for each directory and 1/256 of its hashes adds a record to each batch, and makes a page scan two whole parts: 7,800 more keys for a million entries on a set.
 - An index of an earlier format gets the sum from the migration's scan, and later keys are unprotected until then.
 - In those cases a member that was rebuilt from the faulty one can confirm an absence while the third is down, and a replacement of the third spreads the omission.
-- A set whose only source fails the check stays without a second member, and only the log of the rebuild says why.
+- A set whose only source fails the check stays without a second member. The status [says why](bug-failed-rebuild-is-only-logged.md).
 - A move that an earlier release has already handed off finishes without a checksum.

@@ -1,5 +1,6 @@
 #include "raft/rebuild.h"
 
+#include "base/common/escape.h"
 #include "raft/node.h"
 
 namespace shoal::raft {
@@ -9,6 +10,8 @@ constexpr Duration kBatchTimeout = 5s;
 constexpr Duration kMaxSourceSilence = 10s;
 constexpr Duration kRetryDelay = 200ms;
 constexpr int kWaitTimePerAttemptTime = 10;
+// Each of two sources has then failed, and one of them twice.
+constexpr int kMinReportedFailureCount = 3;
 
 Task<> write_batch(CheckpointInstaller& installer, Bytes content, Promise<Status> written) {
   written.set_value(co_await installer.write_batch(std::move(content)));
@@ -37,6 +40,12 @@ Task<> Rebuild::run_attempts() {
   node_.notify_status_change();
 }
 
+std::string Rebuild::get_repeated_failure() const {
+  return failure_count_ >= kMinReportedFailureCount && node_.applier.get_commit_index() < order_.min_index()
+             ? last_failure_
+             : "";
+}
+
 bool Rebuild::is_source_listed(const pb::RaftMember& source) const {
   return find_member(order_.sources(), source.id()) != nullptr;
 }
@@ -62,6 +71,8 @@ Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
     notify_leader();
   } else {
     ++failure_count_;
+    last_failure_ = fmt::format("the copy from {} has failed: {}", source.name(),
+                                escape_name(status.error().to_string()));
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());
     if (status.code() == ErrorCode::kNoSpace && co_await wait_for_other_copies()) co_await discard_state();
   }

@@ -22,6 +22,8 @@ class Rebuild {
   // The log must not change while this is true.
   [[nodiscard]] bool is_installing() const { return is_installing_; }
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
+  // Returns the last error of a rebuild that is still needed and has failed repeatedly, or an empty string.
+  [[nodiscard]] std::string get_repeated_failure() const;
 
  private:
   Task<> run_attempts();
@@ -44,6 +46,7 @@ class Rebuild {
   std::optional<MonotonicTime> discard_deadline_;
   bool is_installing_ = false;
   int failure_count_ = 0;
+  std::string last_failure_;
   std::uint64_t received_bytes_ = 0;
   TaskScope task_;
 };

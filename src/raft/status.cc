@@ -76,6 +76,7 @@ pb::ReplicaStatus collect_status(const Node& node) {
   status.set_checksum_mismatch_count(node.comparison.get_checksum_mismatch_count());
   status.set_is_rebuilding(node.rebuild.is_running());
   status.set_rebuilt_bytes(node.rebuild.get_received_bytes());
+  status.set_rebuild_failure(node.rebuild.get_repeated_failure());
   status.set_election_count(node.election.get_election_count());
   status.set_sync_count(node.engine.get_statistics().sync_count);
   status.set_disk_total_bytes(node.engine.get_space().total_bytes);

@@ -235,8 +235,15 @@ void run_rebuild_from_only_source_with_omission(Simulation& simulation) {
   Cluster::erase_disk(*set.followers[1]);
   cluster.start_node(*set.followers[1]);
   simulation.run_for(kSettlingTime);
+  const auto is_reported = [&cluster] {
+    return std::ranges::any_of(cluster.fetch_status().warnings(), [](const std::string& warning) {
+      return warning.find("cannot be rebuilt: the copy from") != std::string::npos;
+    });
+  };
+  expect_true(is_reported(), "the status omits the failed rebuild");
   hide_keys(set.leader, "");
   set.test_bed.verify_convergence();
+  expect_true(!is_reported(), "the status reports a rebuild that has ended");
 }
 
 void run_narrow_listing_with_omission(Simulation& simulation) {

@@ -303,6 +303,9 @@ pb::ClusterStatus build_cluster_status(const ServerMonitor& monitor,
   for (const auto& [name, report] : monitor.get_reports()) {
     add_dropped_entry_warnings(name, report.heartbeat.replica(), status);
     if (!report.heartbeat.replica().dropped_entry_files().empty()) status.set_needs_recovery(true);
+    if (const std::string& failure = report.heartbeat.replica().rebuild_failure();
+        !failure.empty() && monitor.find_heartbeat(name) != nullptr)
+      status.add_warnings(fmt::format("server {} cannot be rebuilt: {}", name, failure));
   }
   for (const std::string& message : monitor.list_refusals()) status.add_warnings(message);
   for (const std::string& message : list_spare_warnings(monitor)) status.add_warnings(message);
