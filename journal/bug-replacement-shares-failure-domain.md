@@ -17,6 +17,10 @@ k-th undesired voter fails when a departing voter is reinstated at another index
 **Kept.** A departing voter that is down is removed first, whatever its domain: three working replicas in two domains survive more than two working replicas do.
 The status then reports the shared domain, because it checks the voters as well as the desired members (`PlanningTest.StatusReportsVotersThatShareADomainDuringAReplacement`).
 
+`restart-during-replacements-shares-rack` shows the remainder, and is expected to fail. The voters are A, B and C, B is down, and A's successor has caught up.
+Either B never returns and C's disk fails, or B returns and A's rack fails. The leader has the same inputs in both. Only the voters A, its successor and C survive the first, and they do not survive the second.
+So no choice at that time is right for both. Keeping B as a learner, to swap it back if it returns, would shorten the exposure. That is not built.
+
 **Cost.** A spare in the domain of a departing voter is refused until that voter's replacement ends, also for a lost member.
 
 **Tests.** The two scripts. The simulation `overlapping-replacements` replaces members, erases disks and ends the copies in a random order, and checks each millisecond

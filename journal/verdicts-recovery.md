@@ -84,7 +84,7 @@ A time for each set in the inode would mark fewer files after a loss, but would 
 
 | Remainder | Verdict |
 |---|---|
-| The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | Open: a [second reading](verdicts.md#second-readings) found that these histories permit an error. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects |
+| The inode's set keeps the opening of a write, but drops its own chunks and the close, and nothing later reached another set | Open: a [second reading](verdicts.md#second-readings) found that these histories permit an error. History 1: the power fails before those entries are written, and the write is unfinished. History 2: they are committed and acknowledged, and the disk is restored to the same point. The running disks are equal. Marking every unfinished write would give `EIO` after history 1, to a file whose synced bytes P1 protects. `confirmation-drops-end-of-write` shows history 2 (K11), and is expected to fail |
 | A dropped truncation of chunks | Fixed: `FinishTruncation` carries the clocks of the chunks' sets. In `confirmation-drops-truncation`, 8 of 12 files that had been emptied and extended had their old content without a mark before. The first version also kept the clock of a trim that followed the election, and so marked an intact file in seed 1021 of the random simulation. Such a reply now has `uncertain_after`, and is ignored |
 | The prefix of a short write | Fixed: its abandonment carries those clocks. `StripeStateTest` and the scenario `stalled-write-on-full-volume` each check one half. No test restores a disk |
 | The set that had the clock was drained, or lost it too | Fixed for a drain: every handoff merges the source's clocks into the destination's, which only a unit test checks. Two losses can leave no record, which is open like the first row |
