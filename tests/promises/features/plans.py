@@ -1,5 +1,6 @@
 """Starts a cluster and the workers, injects the faults, audits the volume and checks the records. run.py starts it."""
 import contextlib
+import json
 import os
 import random
 import shutil
@@ -155,6 +156,11 @@ class Run:
         if any(line["operation"] == "loss" for line in load_lines(RECORD_DIRECTORY, "faults")):
             self.cluster.run_admin("fsck")
             self.cluster.run_admin("fsck", "--accept", "/")
+        elif any(line["operation"] == "revive_set" for line in load_lines(RECORD_DIRECTORY, "faults")):
+            # A revival marks the projects of its set even without a loss.
+            faults = json.loads(self.cluster.run_admin("fsck", "--json").stdout)["faults"]
+            if {fault["kind"] for fault in faults} == {"suspect_project"}:
+                self.cluster.run_admin("fsck", "--accept", "/")
         sizes = [client.get_attributes(f"/streams/{index}/{name}")[2] for index in range(4)
                  for name in client.list_names(f"/streams/{index}")]
         Record("fill_quota.audit").run_call(
