@@ -27,7 +27,8 @@ After 10 s it fails, unless it is root's: any user can take the lock, and `fuser
 
 | Rejected | Why |
 |---|---|
+| A lock on the parent directory only (the first version) | It had no effect if the user may only search that directory (the variant `unreadable-parent`) |
 | No unmount without the capability | Every restart would need an `umount` first |
 | `flock` on the covered directory | `flock DIRECTORY shoal mount DIRECTORY` would block, and a directory that is removed and created again has another lock |
 
-**Not fixed.** A successor that is not ShoalFS waits for no lock, and a user who may not read the parent directory can take or see none. No test shows those.
+**Not fixed.** A successor that is not ShoalFS waits for no lock, and `fusermount3` cannot name one mount. The variant `foreign` is expected to fail.
