@@ -17,3 +17,9 @@ A model that tested the operator's tools independently wrote `upgraded-backup-ke
 ## Access times
 
 See [bug-purge-trusts-incomplete-access-times.md](bug-purge-trusts-incomplete-access-times.md).
+
+## Files that 0.4.0 has accepted (open)
+
+`upgrade-keeps-old-marks.accepted` shows data in their holes, and is expected to fail. No record tells such a file from an intact sparse one, except its chunks.
+Two fixes were rejected on paper. Reading every chunk for `SEEK_HOLE` makes each sparse copy as slow as a dense one. A recovery at the upgrade of each volume that has had one stops it for hours, unasked,
+and [marks intact old files](verdicts-recovery.md#a-block-that-an-earlier-release-has-emptied).

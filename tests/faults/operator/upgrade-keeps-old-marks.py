@@ -1,10 +1,12 @@
 """Files that release 0.4.0 has marked have no data in their holes after the upgrade and their acceptance, and a
 recovery without a loss does not mark them again. A forced recovery repairs the holes of those that 0.4.0 has accepted.
 
+With --accepted, such a file is copied without that recovery.
 With --control, the tested build marks the files. The fixture is the output of a build of commit 9c76d03b.
 """
-# Properties: seconds=30
+# Properties: seconds=30 variant=accepted variant_seconds=5
 import signal
+import sys
 
 from harness import MIB, Cluster, make_directory_on_set, read_file, require, run_command, run_test
 from harness.fixtures import start_from_fixture
@@ -48,6 +50,8 @@ def compare_copy(mount_point, path):
 def check_files():
     cluster = Cluster("60s")
     start_from_fixture(cluster, "marked-files", create_marked_files)
+    if "--accepted" in sys.argv:
+        return compare_copy(cluster.mount_volume(), "/accepted")
     for path in "/preallocated", "/extended":
         cluster.run_checked("fsck", "--accept", path)
     failures = [compare_copy(cluster.mount_volume("before"), "/preallocated")]
