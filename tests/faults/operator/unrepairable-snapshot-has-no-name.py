@@ -3,7 +3,7 @@
 import os
 import signal
 
-from harness import Cluster, make_content, require, run_test
+from harness import Cluster, make_content, require, require_within, run_test
 
 
 def damage_content(node, prefix):
@@ -34,8 +34,9 @@ def check_report():
     for node in servers:
         require(damage_content(node, content[:100]), f"no segment of {node.name} has the content")
         node.start()
-    require(cluster.wait_until_healthy(), "the restarted volume is not healthy")
-    result = cluster.run_admin("fsck", "--scrub")
+    # The volume itself is not healthy once a background scrub has found the damage.
+    require_within(lambda: (cluster.get_set(1) or {}).get("health") == "healthy", 60, "the restart of set 1")
+    result = cluster.run_admin("fsck", "--scrub", "--request-timeout", "10s")
     require(result.returncode == 1, "fsck has found no damage")
     return "path: /genomes\n" not in result.stdout and f"fsck does not name the project: {result.stdout}"
 
