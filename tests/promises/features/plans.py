@@ -12,7 +12,8 @@ import time
 import workloads
 from clients import LIGHT_LOAD_PATH, RECORD_DIRECTORY, SHORT_TIMEOUT_CLIENTS, STOP_PATH, Record, connect_client
 from clients import get_config_path, use_file
-from harness import TEST_DIRECTORY, BridgedCluster, log, remove_host_marks, require, require_within, run_test
+from harness import TEST_DIRECTORY, BridgedCluster, get_call_result, log, remove_host_marks, require, require_within
+from harness import run_test
 from harness.mount import Mount
 from rules import WRITE_THROUGH_CLIENT, check_records, load_lines
 
@@ -156,18 +157,30 @@ class Run:
         if any(line["operation"] == "loss" for line in load_lines(RECORD_DIRECTORY, "faults")):
             self.cluster.run_admin("fsck")
             self.cluster.run_admin("fsck", "--accept", "/")
+            restore_lost_streams(client)
         elif any(line["operation"] == "revive_set" for line in load_lines(RECORD_DIRECTORY, "faults")):
             # A revival marks the projects of its set even without a loss.
             faults = json.loads(self.cluster.run_admin("fsck", "--json").stdout)["faults"]
             if {fault["kind"] for fault in faults} == {"suspect_project"}:
                 self.cluster.run_admin("fsck", "--accept", "/")
-        sizes = [client.get_attributes(f"/streams/{index}/{name}")[2] for index in range(4)
-                 for name in client.list_names(f"/streams/{index}")]
+        attributes = [client.get_attributes(f"/streams/{index}/{name}") for index in range(4)
+                      for name in client.list_names(f"/streams/{index}")]
+        # A loss can leave both names of a rename as hard links, which count once.
+        byte_count = round(sum(-(-size // 4096) * 4096 / link_count for _, link_count, size in attributes))
+        file_count = round(sum(1 / link_count for _, link_count, _ in attributes))
         Record("fill_quota.audit").run_call(
             lambda: workloads.run_json_command("project", "usage", "/streams"), operation="usage", project="streams",
-            expected=dict(bytes=sum(-(-size // 4096) * 4096 for size in sizes), files=len(sizes) + 5))
+            expected=dict(bytes=byte_count, files=file_count + 5))
         self.record.run_call(lambda: workloads.run_json_command("fsck", "--scrub", "--require-all-replicas"),
                              operation="fsck", silent_clients=[])
+
+
+def restore_lost_streams(client):
+    """Moves the files of the project /streams back from /lost+found, where they still count towards its usage."""
+    for name in client.list_names("/lost+found") if "lost+found" in client.list_names("/") else []:
+        result = get_call_result(client.change_path, "rename", "/lost+found/" + name, "/streams/0/" + name)
+        require(result in ("success", "EXDEV"), f"the rename of /lost+found/{name} gave {result}")
+        log(f"the rename of /lost+found/{name} gave {result}")
 
 
 def kill_leaders(run):
@@ -330,7 +343,7 @@ def revive_set(run, is_survivor_lagging=False):
     start = time.time()
     if is_survivor_lagging:  # The comparison waits until the survivor has every change from before `start`.
         time.sleep(1)
-        run.cluster.run_checked("fsck", "--require-all-replicas")
+        run.cluster.run_admin("fsck", "--require-all-replicas", is_quiet=True)  # Suspect files make it exit with 1.
     (survivor if is_survivor_lagging else follower).stop()
     time.sleep(4)  # Unless the survivor lags, each commit from now on needs it.
     run.cluster.stop_nodes(leader.name, follower.name)
