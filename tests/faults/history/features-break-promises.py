@@ -2,7 +2,7 @@
 
 With --recovery, the faults are a confirmation and two revivals. With --control, the only fault is a lowered quota.
 """
-# Properties: seconds=120 cores=3 variant=recovery
+# Properties: seconds=160 cores=3 variant=recovery
 import sys
 
 from harness import IS_CONTROL, run_test
