@@ -8,6 +8,6 @@ Found by a model that tested [the comparison of the sets' clocks](bug-commands-t
 **Fix.** `AgeReference` compares the sets that are reachable at the start. Any other set is compared with them before the first of its inodes is judged, which needs that set anyway.
 If its time is still before the reference time, the command waits for the difference, so no file counts as older than the clock of its set makes it.
 
-**Limit.** If all sets that the command asks are wrong alike, none contradicts them. Their earlier files then count as old.
+**Limit.** If all sets that the command asks are wrong alike, none contradicts them. Their earlier files then count as old. A purge therefore [needs every set](bug-purge-in-outage-trusts-wrong-clock.md).
 
 **Tests.** `unrelated-outage-blocks-find-by-age`, and `purge-uses-clock-of-one-set.outage` for sets that return during the search.

@@ -12,7 +12,8 @@ constexpr Duration kMaxClockDifference = 1min;
 }  // namespace
 
 Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router,
-                                                         std::optional<Duration> access_period) {
+                                                         std::optional<Duration> access_period,
+                                                         bool needs_all_sets) {
   AgeReference reference(router, access_period);
   std::vector<ClockSample> samples;
   const auto sample_owner = [&](SlotSet slots) -> Task<bool> {
@@ -25,8 +26,15 @@ Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router,
   for (auto& [set_id, slots] : router.get_layout().get_slot_map().group_by_owner(kAllSlots))
     calls.push_back(sample_owner(std::move(slots)));
   co_await await_all(router.get_loop(), std::move(calls));
-  if (samples.empty()) {
-    SHOAL_CO_TRY(co_await reference.fetch_samples(kAllSlots, samples));
+  // The reachable sets can all be wrong alike, and only a time that is too late makes new files old.
+  const Duration max_time = Duration(router.get_loop().get_wall_time_ns()) + kMaxClockDifference;
+  const bool is_confirmed_by_host =
+      std::ranges::any_of(samples, [&](const ClockSample& sample) { return sample.wall_time <= max_time; });
+  if (!reference.checked_slots_.contains(kAllSlots) && (needs_all_sets || !is_confirmed_by_host)) {
+    if (const Status status = co_await reference.fetch_samples(kAllSlots, samples); !status) {
+      co_return make_error(status.code(), "the ages of files are unknown without the clocks of every set: {}",
+                           status.error().to_string());
+    }
     reference.checked_slots_ = kAllSlots;
   }
   reference.earliest_ = std::ranges::min(samples, {}, &ClockSample::wall_time);

@@ -9,8 +9,10 @@ namespace shoal {
 class AgeReference {
  public:
   // Takes the earliest wall time of the sets that are reachable. Fails if their clocks differ, or if one may
-  // lack the access time of a read within the last `access_period`.
-  static Task<Result<AgeReference>> fetch_from_sets(Router& router, std::optional<Duration> access_period);
+  // lack the access time of a read within the last `access_period`. Waits for the other sets too with
+  // `needs_all_sets`, or if that time is ahead of this host's.
+  static Task<Result<AgeReference>> fetch_from_sets(Router& router, std::optional<Duration> access_period,
+                                                    bool needs_all_sets);
 
   [[nodiscard]] Duration get_time() const { return earliest_.wall_time; }
   // Call it before judging the ages of `inode_ids`. Waits for those of their sets that were unreachable at

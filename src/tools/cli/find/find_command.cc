@@ -82,7 +82,8 @@ class FindCommand {
     if (options_.criteria.has_age_limit() || options_.prints_histograms) {
       const std::optional<Duration> access_period =
           options_.removes_files ? options_.criteria.min_access_age : std::nullopt;
-      SHOAL_CO_ASSIGN(age_reference_, co_await AgeReference::fetch_from_sets(router, access_period));
+      SHOAL_CO_ASSIGN(age_reference_,
+                      co_await AgeReference::fetch_from_sets(router, access_period, options_.removes_files));
       now = age_reference_->get_time();
       check_clocks = std::bind_front(&AgeReference::check_clocks, &*age_reference_);
     }
