@@ -51,3 +51,32 @@ Only such a jump can count as a correction. Any other gap of over 15 s after a s
 - Refusing without the record. The hour before a setback of an hour could then not be selected.
 
 **Costs.** A failover keeps history 5 s longer, and each jump ahead takes one more mark.
+
+## One rule instead of the fixes above
+
+Models that tested the operator's tools and the mount independently found four more holes in them.
+
+| Script | How it showed | Cause |
+|---|---|---|
+| `time-after-reboot-with-slow-clock-reads-later-state`, `restart-during-setback-reads-later-state` | A later state, by up to the length of a downtime | The ambiguous range was computed from the setback that the marks show, which a downtime shortens |
+| `time-of-home-outage-reads-earlier-state` | The state at another set's jump, for the rest of the home's outage | A gap was mapped with the offset before it, whatever the offset after it |
+| `small-clock-step-refuses-times-of-downtime` | A step of 2 s made a whole downtime unreadable | Any later setback counted as the correction of the whole gap |
+
+**Cause.** Each fix estimated which part of a gap a fault could reach, from lengths that the gap itself falsifies.
+
+**Fix.** `client/snapshots/undo_timeline.h` states the rule, which estimates no such part. A gap is a downtime only in a window without any jump, and a skipped time is mapped only
+if every jump is a setback with its recorded correction. A time after the last tick waits for the next one, since a fault may not have a mark yet.
+
+**Tests.** The four scripts. `UndoTimeline` runs the servers' logical clocks and catalog through seeded jumps, corrections, skews, failovers and downtimes, also with the commands of 0.4.0.
+Each answer must be correct or a refusal, and without a jump nothing may be refused.
+The finder's `restart-during-setback-reads-later-state` wrote the expected content only 4 s before the selected time, often within its epoch. It now writes it 15 s earlier.
+
+**Wrong guesses**, both found by that test:
+
+- A jump of another set seemed harmless if the home saw it. It can be the correction of a set that restarted with slow clocks during the home's downtime.
+- A time that the clocks showed seemed always determined. A downtime in which fast clocks are corrected repeats their last times, so these are refused if the timestamps show that downtime.
+
+**Cost.** One jump makes every downtime of over 15 s unreadable until the jump has left the window.
+
+**Not fixed.** A step within a downtime can leave no evidence. That is so for both steps of a fault, for a setback that is shorter than the downtime if 0.4.0 logged its correction,
+and for the repetition above if no set was running. The marks then equal those of a history in which the answer is right.

@@ -3,13 +3,14 @@
 #include <fmt/chrono.h>
 
 #include "base/common/escape.h"
+#include "client/snapshots/undo_timeline.h"
 #include "routing/retry_id_allocator.h"
 
 namespace shoal {
 namespace {
 
-// Of two values of get_skipped_time for one clock. A failover loses a few seconds of uptime.
-constexpr Duration kSkippedTimeTolerance = 15s;
+// A new leader of the home logs its first tick after 5 s.
+constexpr Duration kTickTimeout = 30s;
 
 // Returns the timestamp of the change.
 Task<Result<Timestamp>> send_change(Router& router, InodeId project_id, pb::ChangeSnapshots change) {
@@ -44,117 +45,18 @@ Result<SnapshotEpoch> find_named_epoch(const pb::SnapshotCatalog& catalog, const
   return make_error(ErrorCode::kNotFound, "the project has no snapshot \"{}\"", escape_name(name));
 }
 
-// The wall time that passed without the home's uptime until `mark`, apart from a constant.
-Duration get_skipped_time(const pb::ClockMark& mark) {
-  return Duration(mark.timestamp() - mark.clock_offset() - mark.uptime());
-}
-
-// True if `timestamp` is after the uptime that the mark covers, and before the next mark.
-bool is_skipped(const pb::SnapshotCatalog& catalog, int mark_index, Timestamp timestamp) {
-  if (mark_index + 1 == catalog.marks_size()) return false;
-  const pb::ClockMark& mark = catalog.marks(mark_index);
-  return timestamp > mark.timestamp() + (catalog.marks(mark_index + 1).uptime() - mark.uptime());
-}
-
-// True if the home has recorded that it was running while its clock jumped from the mark to the next one.
-// Only such a mark has no drift from its predecessor.
-bool is_recorded_jump(const pb::SnapshotCatalog& catalog, int mark_index) {
-  if (mark_index == 0) return false;
-  const pb::ClockMark& mark = catalog.marks(mark_index);
-  const pb::ClockMark& previous_mark = catalog.marks(mark_index - 1);
-  return mark.clock_offset() == previous_mark.clock_offset() &&
-         get_skipped_time(mark) == get_skipped_time(previous_mark);
-}
-
-// True if the gap after the mark can have skipped `time` in correcting an earlier setback of the clock.
-bool may_correct_setback(const pb::SnapshotCatalog& catalog, int mark_index, Duration time) {
-  const Duration skipped_time = get_skipped_time(catalog.marks(mark_index));
-  const pb::ClockMark& next_mark = catalog.marks(mark_index + 1);
-  return get_skipped_time(next_mark) > skipped_time + kSkippedTimeTolerance &&
-         std::any_of(catalog.marks().begin(), catalog.marks().begin() + mark_index,
-                     [&](const pb::ClockMark& earlier_mark) {
-                       return get_skipped_time(earlier_mark) > skipped_time + kSkippedTimeTolerance &&
-                              time < get_skipped_time(earlier_mark) + Duration(next_mark.uptime());
-                     });
-}
-
-// Returns the index of the mark before a setback that a recorded jump after `mark_index` has undone.
-std::optional<int> find_restored_mark(const pb::SnapshotCatalog& catalog, int mark_index) {
-  if (!is_recorded_jump(catalog, mark_index)) return std::nullopt;
-  const Duration corrected_time = get_skipped_time(catalog.marks(mark_index + 1));
-  for (int index = mark_index - 1; index >= 0; --index) {
-    if (std::chrono::abs(get_skipped_time(catalog.marks(index)) - corrected_time) <= kSkippedTimeTolerance)
-      return index;
+Task<Result<SnapshotEpoch>> fetch_epoch(Router& router, InodeId project_id, SnapshotSelector selector) {
+  SHOAL_CO_ASSIGN(pb::SnapshotCatalog catalog, co_await fetch_snapshot_catalog(router, project_id));
+  if (!selector.compute_time) co_return find_named_epoch(catalog, selector.name);
+  const Duration current_time = router.estimate_server_time();
+  SHOAL_CO_ASSIGN(const Duration time, selector.compute_time(current_time));
+  for (const MonotonicTime deadline = router.get_loop().now() + kTickTimeout;;) {
+    if (catalog.undo_window() == 0) co_return Error{ErrorCode::kNotFound, "the project has no undo window"};
+    Result<SnapshotEpoch> epoch = find_undo_epoch(catalog, time, current_time);
+    if (epoch.code() != ErrorCode::kWouldBlock || router.get_loop().now() >= deadline) co_return epoch;
+    co_await sleep_for(router.get_loop(), 1s);
+    SHOAL_CO_ASSIGN(catalog, co_await fetch_snapshot_catalog(router, project_id));
   }
-  return std::nullopt;
-}
-
-// Between two marks, the home was down or its clock jumped ahead. The epochs in between are those of the
-// skipped times only if it was down, and then no later mark takes the skipped time back.
-bool is_corrected_jump(const pb::SnapshotCatalog& catalog, int mark_index) {
-  const pb::ClockMark& next_mark = catalog.marks(mark_index + 1);
-  return std::any_of(catalog.marks().begin() + mark_index + 2, catalog.marks().end(),
-                     [&](const pb::ClockMark& later_mark) {
-                       return later_mark.clock_offset() != next_mark.clock_offset() &&
-                              get_skipped_time(later_mark) < get_skipped_time(next_mark);
-                     });
-}
-
-// After a wall clock has been set back, a time selects its last occurrence.
-Result<SnapshotEpoch> find_epoch_at(const pb::SnapshotCatalog& catalog, std::int64_t time,
-                                    Duration current_time) {
-  if (catalog.undo_window() == 0) return Error{ErrorCode::kNotFound, "the project has no undo window"};
-  if (Duration(time) > current_time) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is in the future: the servers' time is {}",
-                      format_file_time(time), format_file_time(current_time.count()));
-  }
-  for (int index = catalog.marks_size() - 1; index >= 0 && time > 0; --index) {
-    const pb::ClockMark& mark = catalog.marks(index);
-    const Timestamp timestamp = time + mark.clock_offset();
-    if (timestamp < mark.timestamp() || timestamp < get_epoch_end(catalog.horizon())) continue;
-    if (!is_skipped(catalog, index, timestamp)) return get_snapshot_epoch(timestamp) - 1;
-    const pb::ClockMark& next_mark = catalog.marks(index + 1);
-    const std::string gap_start =
-        format_file_time((get_skipped_time(mark) + Duration(next_mark.uptime())).count());
-    const std::string gap_end =
-        format_file_time(static_cast<std::int64_t>(next_mark.timestamp() - next_mark.clock_offset()));
-    if (is_corrected_jump(catalog, index)) {
-      return make_error(ErrorCode::kOutOfRange,
-                        "the servers' clocks skipped {}: they jumped from {} to {}, and were set back later. "
-                        "Select the time that they showed",
-                        format_file_time(time), gap_start, gap_end);
-    }
-    const bool may_be_correction = may_correct_setback(catalog, index, Duration(time));
-    const std::optional<int> restored_index =
-        may_be_correction ? find_restored_mark(catalog, index) : std::nullopt;
-    // The clocks were behind before the jump or are ahead since, and the marks do not show which.
-    if (!restored_index && is_recorded_jump(catalog, index) &&
-        get_skipped_time(next_mark) > get_skipped_time(mark) + kSkippedTimeTolerance) {
-      return make_error(ErrorCode::kOutOfRange,
-                        "{} is ambiguous: the servers' clocks skipped it in a jump from {} to {}. Select the "
-                        "time that they showed",
-                        format_file_time(time), gap_start, gap_end);
-    }
-    if (!may_be_correction) return get_snapshot_epoch(timestamp) - 1;
-    if (!restored_index) {
-      return make_error(
-          ErrorCode::kOutOfRange,
-          "{} is ambiguous: the servers' clocks had been set back, and from {} to {} the project's "
-          "home was down or they jumped ahead. Select a time outside that range",
-          format_file_time(time), gap_start, gap_end);
-    }
-    // The timestamps have continued through the setback, so the search resumes at the mark before it.
-    index = *restored_index + 1;
-  }
-  return make_error(ErrorCode::kOutOfRange, "{} is before the undo window, which starts at {}",
-                    format_file_time(time), format_file_time(get_undo_window_start(catalog)));
-}
-
-Result<SnapshotEpoch> find_epoch(const pb::SnapshotCatalog& catalog, const SnapshotSelector& selector,
-                                 Duration current_time) {
-  if (!selector.compute_time) return find_named_epoch(catalog, selector.name);
-  SHOAL_ASSIGN(const Duration time, selector.compute_time(current_time));
-  return find_epoch_at(catalog, time.count(), current_time);
 }
 
 }  // namespace
@@ -174,8 +76,7 @@ Task<Result<pb::SnapshotCatalog>> fetch_snapshot_catalog(Router& router, InodeId
 }
 
 Task<Result<SnapshotReader>> open_snapshot(Router& router, InodeId project_id, SnapshotSelector selector) {
-  SHOAL_CO_ASSIGN(const pb::SnapshotCatalog catalog, co_await fetch_snapshot_catalog(router, project_id));
-  SHOAL_CO_ASSIGN(const SnapshotEpoch epoch, find_epoch(catalog, selector, router.estimate_server_time()));
+  SHOAL_CO_ASSIGN(const SnapshotEpoch epoch, co_await fetch_epoch(router, project_id, std::move(selector)));
   const SnapshotReader reader(router, {project_id, epoch});
   SHOAL_CO_TRY(co_await reader.wait_until_readable({}));
   co_return reader;
