@@ -28,7 +28,12 @@ inline IntervalSet get_possible_chunks(const pb::Attributes& attributes) {
 }
 
 inline std::uint64_t count_data_blocks(const pb::BlockMap& map) {
-  return map.prefix_block_count() + map.other_block_count() - map.joined_hole_block_count();
+  return map.prefix_block_count() + map.other_block_count();
+}
+
+// Returns the least end block whose kBlockRange record is no part of the map.
+inline std::uint64_t get_end_block_limit(const pb::BlockMap& map) {
+  return map.stale_end_block() != 0 ? map.stale_end_block() : UINT64_MAX;
 }
 
 // Returns the bytes in the blocks that hold data, but at most the file size.

@@ -43,9 +43,10 @@ Result<std::vector<BlockRange>> list_ranges(SetState& state, const pb::Attribute
     return ranges;
   }
   visit_range({0, attributes.block_map().prefix_block_count()});
-  if (attributes.block_map().other_block_count() == 0) return ranges;
+  const std::uint64_t end_block_limit = get_end_block_limit(attributes.block_map());
+  if (attributes.block_map().other_block_count() == 0 || blocks.begin >= end_block_limit) return ranges;
   SHOAL_TRY(state.store.scan(make_range_key(attributes.inode_id(), blocks.begin),
-                             make_range_key(attributes.inode_id(), UINT64_MAX),
+                             make_range_key(attributes.inode_id(), end_block_limit),
                              [&](std::string_view key, std::string_view value) {
                                return visit_range({read_big_endian<std::uint64_t>(value, 0),
                                                    read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId))});
@@ -58,6 +59,8 @@ void insert_range(SetState& state, pb::Attributes& attributes, BlockRange range)
   pb::BlockMap& map = *attributes.mutable_block_map();
   if (range.begin == 0) return map.set_prefix_block_count(range.end);
   map.set_other_block_count(map.other_block_count() + (range.end - range.begin));
+  if (range.end <= map.counted_end_block())
+    map.set_counted_block_count(map.counted_block_count() + (range.end - range.begin));
   state.store.put(make_range_key(attributes.inode_id(), range.end), encode_integer(range.begin));
 }
 
@@ -65,6 +68,8 @@ void erase_range(SetState& state, pb::Attributes& attributes, BlockRange range) 
   pb::BlockMap& map = *attributes.mutable_block_map();
   if (range.begin == 0) return map.clear_prefix_block_count();
   map.set_other_block_count(map.other_block_count() - (range.end - range.begin));
+  if (range.end <= map.counted_end_block())
+    map.set_counted_block_count(map.counted_block_count() - (range.end - range.begin));
   state.store.remove(make_range_key(attributes.inode_id(), range.end));
 }
 
@@ -79,23 +84,29 @@ Status add_range(SetState& state, pb::Attributes& attributes, BlockRange added) 
   return {};
 }
 
-// Call it when `block_count` mapped blocks are written or removed, since each may be a joined hole.
-void reduce_joined_holes(pb::Attributes& attributes, std::uint64_t block_count) {
-  pb::BlockMap& map = *attributes.mutable_block_map();
-  map.set_joined_hole_block_count(map.joined_hole_block_count() -
-                                  std::min(map.joined_hole_block_count(), block_count));
+void reset_counted_blocks(pb::BlockMap& map) {
+  map.clear_counted_end_block();
+  map.clear_counted_block_count();
 }
 
-// Merges ranges of `blocks` if they are too many for one command. Returns the number of blocks that it adds.
-Result<std::uint64_t> join_excess_ranges(SetState& state, pb::Attributes& attributes, BlockRange blocks) {
-  if (std::min(blocks.end - blocks.begin, attributes.block_map().other_block_count()) < kMaxChangedRangeCount)
-    return 0;
+Result<bool> has_excess_ranges(SetState& state, const pb::Attributes& attributes, BlockRange blocks) {
+  if (attributes.block_map().other_block_count() < kMaxChangedRangeCount) return false;
   SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
                list_ranges(state, attributes, blocks, kMaxChangedRangeCount));
-  if (ranges.size() < kMaxChangedRangeCount) return 0;
-  const std::uint64_t previous_count = count_data_blocks(attributes.block_map());
-  SHOAL_TRY(add_range(state, attributes, {ranges.front().begin, ranges.back().end}));
-  return count_data_blocks(attributes.block_map()) - previous_count;
+  return ranges.size() == kMaxChangedRangeCount;
+}
+
+// Removes records from `end_block` on. Returns false if some may remain.
+Result<bool> remove_range_records(SetState& state, InodeId inode_id, std::uint64_t end_block) {
+  std::vector<std::string> keys;
+  SHOAL_TRY(state.store.scan(make_range_key(inode_id, end_block),
+                             get_prefix_end(make_key(Table::kBlockRange, inode_id)),
+                             [&](std::string_view key, std::string_view) {
+                               keys.emplace_back(key);
+                               return keys.size() < kMaxChangedRangeCount;
+                             }));
+  for (const std::string& key : keys) state.store.remove(key);
+  return keys.size() < kMaxChangedRangeCount;
 }
 
 }  // namespace
@@ -110,12 +121,7 @@ Status create_block_map(SetState& state, pb::Attributes& attributes) {
 
 Status add_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end) {
   if (!attributes.has_block_map() || begin >= end) return {};
-  const BlockRange blocks = get_overlapped_blocks(begin, end);
-  const std::uint64_t previous_count = count_data_blocks(attributes.block_map());
-  SHOAL_TRY(add_range(state, attributes, blocks));
-  const std::uint64_t added_count = count_data_blocks(attributes.block_map()) - previous_count;
-  reduce_joined_holes(attributes, blocks.end - blocks.begin - added_count);
-  return {};
+  return add_range(state, attributes, get_overlapped_blocks(begin, end));
 }
 
 Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t begin, std::uint64_t end) {
@@ -128,7 +134,6 @@ Status remove_blocks(SetState& state, pb::Attributes& attributes, std::uint64_t 
     erase_range(state, attributes, range);
     insert_range(state, attributes, {range.begin, removed.begin});
     insert_range(state, attributes, {removed.end, range.end});
-    reduce_joined_holes(attributes, std::min(range.end, removed.end) - std::max(range.begin, removed.begin));
   }
   return {};
 }
@@ -142,39 +147,65 @@ Result<std::uint64_t> count_added_data_blocks(SetState& state, const pb::Attribu
   std::uint64_t mapped_count = 0;
   for (const BlockRange& range : ranges)
     mapped_count += std::min(range.end, blocks.end) - std::max(range.begin, blocks.begin);
-  // As in reduce_joined_holes, each mapped block may be a joined hole.
-  return blocks.end - blocks.begin - mapped_count +
-         std::min(attributes.block_map().joined_hole_block_count(), mapped_count);
+  return blocks.end - blocks.begin - mapped_count;
 }
 
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end) {
-  SHOAL_ASSIGN(const std::uint64_t hole_block_count,
-               join_excess_ranges(state, *inode.mutable_attributes(), get_overlapped_blocks(begin, end)));
-  if (hole_block_count == 0) return {};
+  pb::Attributes& attributes = *inode.mutable_attributes();
+  const BlockRange blocks = get_overlapped_blocks(begin, end);
+  if (std::min(blocks.end - blocks.begin, attributes.block_map().other_block_count()) < kMaxChangedRangeCount)
+    return {};
+  SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
+               list_ranges(state, attributes, blocks, kMaxChangedRangeCount));
+  if (ranges.size() < kMaxChangedRangeCount) return {};
+  SHOAL_TRY(add_range(state, attributes, {ranges.front().begin, ranges.back().end}));
   put_inode(state, inode);
   return ErrorCode::kBlocked;
 }
 
 Status limit_truncated_range_count(SetState& state, pb::Inode& inode, std::uint64_t size) {
+  if (state.command_version < 4) return limit_range_count(state, inode, size, kMaxFileSize);
   pb::Attributes& attributes = *inode.mutable_attributes();
-  SHOAL_ASSIGN(const std::uint64_t hole_block_count,
-               join_excess_ranges(state, attributes, get_overlapped_blocks(size, kMaxFileSize)));
-  if (hole_block_count == 0) return {};
-  if (pb::BlockMap& map = *attributes.mutable_block_map(); state.command_version >= 4)
-    map.set_joined_hole_block_count(map.joined_hole_block_count() + hole_block_count);
+  const std::uint64_t end_block = count_file_blocks(size);
+  SHOAL_ASSIGN(const bool has_excess, has_excess_ranges(state, attributes, {end_block, UINT64_MAX}));
+  if (!has_excess) return {};
+
+  pb::BlockMap& map = *attributes.mutable_block_map();
+  if (map.counted_end_block() > end_block) reset_counted_blocks(map);
+  SHOAL_ASSIGN(
+      const std::vector<BlockRange> ranges,
+      list_ranges(state, attributes, {map.counted_end_block() + 1, end_block}, kMaxChangedRangeCount));
+  for (const BlockRange& range : ranges) {
+    if (range.begin == 0 || range.end > end_block) continue;
+    map.set_counted_end_block(range.end);
+    map.set_counted_block_count(map.counted_block_count() + (range.end - range.begin));
+  }
+  if (ranges.size() == kMaxChangedRangeCount) {
+    put_inode(state, inode);
+    return ErrorCode::kBlocked;
+  }
+  map.set_other_block_count(map.counted_block_count());
+  reset_counted_blocks(map);
+  map.set_stale_end_block(end_block + 1);
+  if (!ranges.empty() && ranges.back().end > end_block) {
+    if (ranges.back().begin == 0) map.clear_prefix_block_count();
+    insert_range(state, attributes, {ranges.back().begin, end_block});
+  }
+  return {};
+}
+
+Status remove_stale_ranges(SetState& state, pb::Inode& inode) {
+  const std::uint64_t end_block = inode.attributes().block_map().stale_end_block();
+  if (end_block == 0) return {};
+  SHOAL_ASSIGN(const bool is_complete, remove_range_records(state, inode.attributes().inode_id(), end_block));
+  if (!is_complete) return ErrorCode::kBlocked;
+  inode.mutable_attributes()->mutable_block_map()->clear_stale_end_block();
   put_inode(state, inode);
-  return ErrorCode::kBlocked;
+  return {};
 }
 
 Result<bool> remove_block_ranges(SetState& state, InodeId inode_id) {
-  std::vector<std::string> keys;
-  SHOAL_TRY(scan_prefix(state.store, make_key(Table::kBlockRange, inode_id),
-                        [&](std::string_view key, std::string_view) {
-                          keys.emplace_back(key);
-                          return keys.size() < kMaxChangedRangeCount;
-                        }));
-  for (const std::string& key : keys) state.store.remove(key);
-  return keys.size() < kMaxChangedRangeCount;
+  return remove_range_records(state, inode_id, 0);
 }
 
 Status list_data_ranges(SetState& state, const pb::ListDataRanges& request, pb::SetResponse& response) {

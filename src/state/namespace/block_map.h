@@ -5,7 +5,7 @@
 // - Every byte that a reader can see outside the map is zero. So a block is added before its data becomes
 //   visible, and removed after its data is gone.
 // - Ranges neither overlap nor touch.
-// - The ranges contain at least joined_hole_block_count blocks without data.
+// - The records from stale_end_block on are no part of the map, and no block is added while they exist.
 //
 // The functions that take mutable `attributes` leave it to the caller to save them. All but create_block_map
 // have no effect on a file without a map.
@@ -36,8 +36,11 @@ Result<std::uint64_t> count_added_data_blocks(SetState& state, const pb::Attribu
 // Bounds the work of a following add_blocks. If [begin, end) has too many ranges for one
 // command, merges some of them, saves `inode` and fails with kBlocked, on which the leader proposes again.
 Status limit_range_count(SetState& state, pb::Inode& inode, std::uint64_t begin, std::uint64_t end);
-// The same for a truncation to `size`. The holes between the merged ranges do not count as data.
+// The same for a truncation to `size`, but its steps before kBlocked change no range. They count the ranges
+// that stay, so that the last step can make all others stale at once. The caller must then truncate the file.
 Status limit_truncated_range_count(SetState& state, pb::Inode& inode, std::uint64_t size);
+// Must succeed before add_blocks. Removes stale records, and fails with kBlocked if some remain.
+Status remove_stale_ranges(SetState& state, pb::Inode& inode);
 // Removes records of a removed file. Returns false if some may remain.
 Result<bool> remove_block_ranges(SetState& state, InodeId inode_id);
 

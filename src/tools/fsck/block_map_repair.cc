@@ -26,10 +26,12 @@ Task<Result<bool>> is_mapped(Router& router, const pb::Attributes& attributes, s
   const std::uint64_t end_block = count_file_blocks(end);
   if (!attributes.has_block_map() || end_block <= attributes.block_map().prefix_block_count()) co_return true;
   const InodeId inode_id = attributes.inode_id();
+  const std::uint64_t end_block_limit = get_end_block_limit(attributes.block_map());
+  if (end_block >= end_block_limit) co_return false;
   SHOAL_CO_ASSIGN(
       const pb::SetResponse page,
       co_await scan_slot(router, get_slot(inode_id), make_key(Table::kBlockRange, inode_id, end_block),
-                         get_prefix_end(make_key(Table::kBlockRange, inode_id)), /*page_size=*/1));
+                         make_key(Table::kBlockRange, inode_id, end_block_limit), /*page_size=*/1));
   if (page.records().empty()) co_return false;
   const std::optional<BlockRange> blocks = parse_block_range(page.records(0));
   co_return blocks && blocks->begin <= begin / kFileBlockSize;

@@ -3,22 +3,23 @@
 Promises: a call that would exceed a limit gives EDQUOT (Q4), usage exceeds a limit by at most 3 s of growth (Q6), and
 it counts 4 KiB data blocks (Q3).
 
-Trigger: the file has over 1,024 ranges. Both followers pause just before its truncation, which gives ETIMEDOUT and
-leaves the size unchanged. With --overwrite, overwrites must also leave the usage unchanged.
+Trigger: the file has over 1,024 ranges on each side of its new size. Both followers pause just before its truncation,
+which gives ETIMEDOUT and leaves the size unchanged. Overwrites must also leave the usage unchanged.
 With --control, there is no truncation.
 """
-# Properties: seconds=50 variant=overwrite
+# Properties: seconds=50
 import errno
 import json
 import os
 import signal
-import sys
 import time
 
 from harness import IS_CONTROL, MIB, Cluster, log, require, require_timing, run_test
 
-RANGE_COUNT = 1100
-LIMIT = 8 * MIB
+KEPT_RANGE_COUNT = 1100
+RANGE_COUNT = 2 * KEPT_RANGE_COUNT
+NEW_SIZE = KEPT_RANGE_COUNT * 2 * MIB
+LIMIT = 12 * MIB
 
 
 def get_used_bytes(cluster):
@@ -45,22 +46,23 @@ def check_promise():
     for node in followers:
         node.process.send_signal(signal.SIGSTOP)
     if not IS_CONTROL:
-        require_timing(library.ftruncate(truncated_file, 0) == -errno.ETIMEDOUT, "the truncation did not time out")
+        result = library.ftruncate(truncated_file, NEW_SIZE)
+        require_timing(result == -errno.ETIMEDOUT, "the truncation did not time out")
     time.sleep(2)
     for node in followers:
         node.process.send_signal(signal.SIGCONT)
     require(cluster.wait_until_healthy(), "the volume is not healthy")
     file = client.open_file("/project/sparse", os.O_RDWR)
-    require_timing(library.read_range(file, 1) == b"x", "the truncation took effect")
+    require_timing(library.read_range(file, 1, NEW_SIZE) == b"x", "the truncation took effect")
     log(f"{initial_usage=}, and {get_used_bytes(cluster)} after the outage")
 
     problems = []
-    for _ in range(3):
-        require(library.write_range(file, b"y" * 4096, 0) in (4096, -errno.EDQUOT), "an overwrite failed")
-    if "--overwrite" in sys.argv and (usage := get_used_bytes(cluster)) != initial_usage:
-        problems.append(f"after three overwrites of one block, {usage=} differs from {initial_usage=}")
+    for offset in 0, NEW_SIZE, NEW_SIZE:
+        require(library.write_range(file, b"y" * 4096, offset) in (4096, -errno.EDQUOT), "an overwrite failed")
+    if (usage := get_used_bytes(cluster)) != initial_usage:
+        problems.append(f"after three overwrites, {usage=} differs from {initial_usage=}")
     written_mib = 0
-    while written_mib < 40 and library.write_range(file, b"z" * MIB, (2 * written_mib + 1) * MIB) == MIB:
+    while written_mib < 40 and library.write_range(file, b"z" * MIB, NEW_SIZE + (2 * written_mib + 1) * MIB) == MIB:
         written_mib += 1
         time.sleep(0.25)
     if (usage := get_used_bytes(cluster)) > LIMIT and written_mib > 8:

@@ -42,6 +42,17 @@ class BlockMapTest : public testing::Test {
     return ranges;
   }
 
+  ErrorCode truncate_file(std::uint64_t size) {
+    return set_.call("set_attributes {{ inode_id: {} size: {} }}", inode_id_, size).get_code();
+  }
+
+  ErrorCode reserve_block(std::uint64_t offset) {
+    return set_
+        .call("reserve_chunks {{ inode_id: {} end_index: {} written_range {{ begin: {} end: {} }} }}",
+              inode_id_, get_chunk_index(offset) + 1, offset, offset + 1)
+        .get_code();
+  }
+
   pb::Attributes get_attributes() { return get_inode(set_.get_state(), inode_id_)->attributes(); }
   std::size_t count_records() { return set_.list_keys(Table::kBlockRange).size(); }
 
@@ -75,17 +86,64 @@ TEST_F(BlockMapTest, TruncationOfManyRangesTakesBoundedSteps) {
 }
 
 TEST_F(BlockMapTest, UnfinishedTruncationCountsNoHoleAndEveryWrite) {
-  add_ranges(2 * kMaxChangedRangeCount);
+  add_ranges(3 * kMaxChangedRangeCount);
   const std::uint64_t stored_size = get_stored_size(get_attributes());
-  ASSERT_EQ(set_.call("set_attributes {{ inode_id: {} size: 0 }}", inode_id_).get_code(),
-            ErrorCode::kBlocked);
+  const auto ranges = list_data();
+  const std::uint64_t kept_count = kMaxChangedRangeCount + 10;
+  const std::uint64_t size = kChunkSize + 2 * kept_count * kFileBlockSize;
+  ASSERT_EQ(truncate_file(size), ErrorCode::kBlocked);
   EXPECT_EQ(get_stored_size(get_attributes()), stored_size);
-  const std::uint64_t hole_offset = kChunkSize + kFileBlockSize;
-  ASSERT_TRUE(
-      set_.call("reserve_chunks {{ inode_id: {} end_index: 2 written_range {{ begin: {} end: {} }} }}",
-                inode_id_, hole_offset, hole_offset + 1)
-          .get_status());
+  EXPECT_EQ(list_data(), ranges);
+  ASSERT_EQ(reserve_block(kChunkSize), ErrorCode::kOk);
+  EXPECT_EQ(get_stored_size(get_attributes()), stored_size);
+  ASSERT_EQ(reserve_block(kChunkSize + kFileBlockSize), ErrorCode::kOk);
   EXPECT_EQ(get_stored_size(get_attributes()), stored_size + kFileBlockSize);
+  ASSERT_EQ(truncate_file(size), ErrorCode::kOk);
+  EXPECT_EQ(get_stored_size(get_attributes()), (kept_count + 1) * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, TruncationCutsTheRangeAtTheNewSize) {
+  set_.write_first_chunk(inode_id_, 0, std::string(3 * kFileBlockSize, 'x'));
+  add_ranges(3 * kMaxChangedRangeCount);
+  ASSERT_EQ(reserve_block(kChunkSize + kFileBlockSize), ErrorCode::kOk);
+  const std::uint64_t old_size = get_attributes().size();
+  // An abandoned truncation to a greater size has counted too many ranges.
+  ASSERT_EQ(truncate_file(old_size / 2), ErrorCode::kBlocked);
+  ASSERT_EQ(truncate_file(kChunkSize + 2 * kFileBlockSize), ErrorCode::kOk);
+  ASSERT_EQ(truncate_file(old_size), ErrorCode::kOk);
+  EXPECT_THAT(list_data(),
+              ElementsAre(Pair(0, 3 * kFileBlockSize), Pair(kChunkSize, kChunkSize + 2 * kFileBlockSize)));
+  EXPECT_EQ(get_stored_size(get_attributes()), 5 * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, WriteAfterTruncationRemovesStaleRangesInBoundedSteps) {
+  set_.write_first_chunk(inode_id_, 0, std::string(3 * kFileBlockSize, 'x'));
+  add_ranges(2 * kMaxChangedRangeCount + 1);
+  const std::uint64_t old_size = get_attributes().size();
+  ASSERT_EQ(truncate_file(kFileBlockSize), ErrorCode::kOk);
+  ASSERT_EQ(truncate_file(old_size), ErrorCode::kOk);
+  EXPECT_THAT(list_data(), ElementsAre(Pair(0, kFileBlockSize)));
+  for (const std::size_t remaining_count : {kMaxChangedRangeCount + 1, std::size_t{1}}) {
+    ASSERT_EQ(reserve_block(2 * kChunkSize), ErrorCode::kBlocked);
+    EXPECT_EQ(count_records(), remaining_count);
+  }
+  ASSERT_EQ(reserve_block(2 * kChunkSize), ErrorCode::kOk);
+  EXPECT_THAT(list_data(),
+              ElementsAre(Pair(0, kFileBlockSize), Pair(2 * kChunkSize, 2 * kChunkSize + kFileBlockSize)));
+  EXPECT_EQ(get_stored_size(get_attributes()), 2 * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, RemovalAfterTruncationLeavesNoStaleRange) {
+  add_ranges(kMaxChangedRangeCount + 1);
+  ASSERT_EQ(truncate_file(0), ErrorCode::kOk);
+  ASSERT_TRUE(set_.call("execute {{ steps {{ remove_entry {{ name {{ directory_id: 1 name: 'file' }} "
+                        "purpose: PURPOSE_UNLINK }} }} }}")
+                  .get_status());
+  set_.collect_orphans();
+  pb::SetCommand command;
+  command.mutable_collect_garbage()->add_keys(set_.list_keys(Table::kTruncated).at(0));
+  set_.apply(command);
+  EXPECT_EQ(count_records(), 0);
 }
 
 TEST_F(BlockMapTest, RemovalOfManyRangesTakesBoundedSteps) {
