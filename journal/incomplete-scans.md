@@ -72,7 +72,7 @@ A mismatch fails the rebuild and stops no member. `move-after-rebuild-with-omiss
 
 ## What remains
 
-- The listing of a wide directory has no count to compare with. It would need one for each directory and slot, at each pinned snapshot.
+- The listing of a wide directory has no count to compare with (K43; the scenario `wide-listing-with-omission` is expected to fail). It would need one for each directory and slot, at each pinned snapshot.
   Two other designs were rejected on paper. A follower's comparison adds a round trip to each page, and differs for a changing directory.
   A stored sum for each directory and 1/256 of its hashes adds a record to each batch, and makes a page scan two whole parts: 7,800 more keys for a million entries on a set.
 - An index of an earlier format gets the sum from the migration's scan, and later keys are unprotected until then.

@@ -341,4 +341,14 @@ const DirectedScenarios kScenarios{{"move-with-persistent-omission", run_move_wi
                                    {"startup-with-omission", run_startup_with_omitted_usage}};
 
 }  // namespace
+
+void run_wide_listing_with_omission(Simulation& simulation) {
+  TestBed test_bed(simulation, generate_options(simulation, 1, /*widening_threshold=*/0), kNoWorkers);
+  expect_value(simulation.run_task(test_bed.get_client().create({kRootInodeId, "file"}, {})), "create");
+  hide_keys(restart_set(test_bed), make_key(Table::kWideEntry));
+  const std::unique_ptr<DirectoryStream> stream = test_bed.get_client().open_directory(kRootInodeId);
+  const Result<std::vector<DirectoryEntry>> page = simulation.run_task(stream->read_page());
+  expect_true(!page || !page->empty(), "the listing of a wide directory lacks its entry");
+}
+
 }  // namespace shoal::simulation

@@ -115,11 +115,12 @@ constexpr auto kNamedRules = std::to_array<std::pair<const char*, SafetyRule>>(
      {"MoveRetention", kMoveRetention},
      {"FenceChunkBeforeRead", kFenceChunkBeforeRead}});
 
-// "directed" selects every scenario but "random", "corrupt-requests" and "recovery-of-capped-set".
+// "directed" selects every scenario but "random", "corrupt-requests" and those of open bugs.
 std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
   std::map<std::string, std::vector<Scenario>> scenarios{
       {"random", {{"random", run_random_faults}}},
       {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}},
+      {"wide-listing-with-omission", {{"wide-listing-with-omission", run_wide_listing_with_omission}}},
       {"recovery-of-capped-set", {{"recovery-of-capped-set", run_recovery_of_capped_set}}}};
   for (const Scenario& scenario : DirectedScenarios::get_all()) {
     scenarios[std::string(scenario.name)].push_back(scenario);

@@ -17,6 +17,8 @@ struct Scenario {
 void run_random_faults(simulator::Simulation& simulation);
 // A client sends requests with wrong fields.
 void run_corrupt_requests(simulator::Simulation& simulation);
+// A leader's scan omits the entries of a wide directory.
+void run_wide_listing_with_omission(simulator::Simulation& simulation);
 
 // A constant of this type in a *_scenarios.cc file adds that file's scenarios to shoal_simulate.
 class DirectedScenarios {
