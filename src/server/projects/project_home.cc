@@ -6,7 +6,8 @@
 namespace shoal {
 namespace {
 
-// A set is silent once it has not answered for this long.
+// A set is silent while a poll has been unanswered for this long. A poll that has ended says nothing about
+// it.
 constexpr Duration kPollTimeout = 1s;
 constexpr Duration kInconsistentShareAge = 1s;
 // Corrects a change that no leader has reported, as a restarted one does not for a usage that became zero.
@@ -40,9 +41,9 @@ Task<> ProjectHome::poll_sets(Duration max_age) {
     for (const SetId set_id : context_.layout.list_current_sets()) {
       Source& source = sources_[set_id];
       if (source.polled_at && *source.polled_at + max_age >= start_time) continue;
-      if (!source.is_polling) tasks_.spawn(poll_set(set_id, source));
-      if (!source.silent_since) continue;
-      const Duration remaining_time = *source.silent_since + kPollTimeout - context_.loop.now();
+      if (!source.polling_since) tasks_.spawn(poll_set(set_id, source));
+      if (!source.polling_since) continue;
+      const Duration remaining_time = *source.polling_since + kPollTimeout - context_.loop.now();
       if (remaining_time > 0s) timeout = std::min(timeout.value_or(remaining_time), remaining_time);
     }
     if (!timeout) co_return;
@@ -55,17 +56,15 @@ Task<> ProjectHome::poll_set(SetId set_id, Source& source) {
   const SlotSet home_slots = context_.state.get_owned_slots();
   const Timestamp acquired_at = last_acquired_at_;
   if (home_slots.empty()) co_return;
-  source.is_polling = true;
-  if (!source.silent_since) source.silent_since = start_time;
+  source.polling_since = start_time;
   pb::SetRequest request;
   *request.mutable_get_project_usage()->mutable_home_slots() = home_slots.to_slot_list();
   const SetReply reply = co_await context_.router.call_set(set_id, std::move(request));
-  source.is_polling = false;
+  source.polling_since.reset();
   if (acquired_at == last_acquired_at_) source.polled_at = start_time;
   poll_finished_.notify_all();
   if (!reply.get_status()) co_return;
   const pb::ProjectUsageReport& report = reply.response.project_usage();
-  source.silent_since.reset();
   source.polled_home_slots = home_slots;
   source.empty_share = {
       {}, report.slot_count(), report.timestamp(), context_.loop.now(), report.removal_delay_ms() * 1ms};

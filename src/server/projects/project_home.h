@@ -36,9 +36,8 @@ class ProjectHome {
     SlotSet polled_home_slots;  // Their projects without an entry in `shares` have `empty_share`.
     Share empty_share;
     absl::btree_map<ProjectId, Share> shares;
-    std::optional<MonotonicTime> polled_at;     // The start of the last poll that has ended.
-    std::optional<MonotonicTime> silent_since;  // The start of the first poll since the last answer.
-    bool is_polling = false;
+    std::optional<MonotonicTime> polled_at;      // The start of the last poll that has ended.
+    std::optional<MonotonicTime> polling_since;  // The start of the poll in progress.
   };
 
   [[nodiscard]] pb::ProjectStatus sum_shares(ProjectId project_id, SetId excluded_set_id) const;
