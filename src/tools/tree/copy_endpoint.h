@@ -27,6 +27,7 @@ struct Metadata {
 struct DataExtent {
   std::uint64_t offset = 0;
   Bytes content;
+  bool may_be_hole = false;  // The content is zeros, which a copy omits.
 };
 
 class ExtentReader {

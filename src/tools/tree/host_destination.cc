@@ -215,6 +215,7 @@ class HostDestination final : public DestinationDirectory {
     while (!progress_.is_stopping) {
       SHOAL_CO_ASSIGN(const DataExtent extent, co_await reader.read_extent());
       if (extent.content.empty()) co_return {};
+      if (extent.may_be_hole) continue;
       const auto write_extent = [&] { return write_range(copy, extent.offset, extent.content.view()); };
       SHOAL_CO_TRY(co_await threads_.run_function(write_extent));
       progress_.byte_count += extent.content.size();

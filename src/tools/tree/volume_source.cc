@@ -15,6 +15,22 @@ Task<Status> check_unchanged(Client& client, const Attributes& file) {
   co_return make_changed_source_error();
 }
 
+// Removes and returns the leading blocks of `extent` that either all have only zeros, or all have other
+// bytes.
+DataExtent take_uniform_blocks(DataExtent& extent) {
+  const std::string_view content = extent.content.view();
+  const auto is_zero_block = [&](std::size_t offset) {
+    return content.substr(offset, kFileBlockSize).find_first_not_of('\0') == std::string_view::npos;
+  };
+  const bool is_zero = is_zero_block(0);
+  std::size_t length = 0;
+  while (length < content.size() && is_zero_block(length) == is_zero)
+    length = std::min<std::size_t>(length + kFileBlockSize, content.size());
+  DataExtent blocks{extent.offset, extent.content.slice(0, length), is_zero};
+  extent = {extent.offset + length, extent.content.slice(length, content.size() - length)};
+  return blocks;
+}
+
 class VolumeExtentReader final : public ExtentReader {
  public:
   VolumeExtentReader(Client& client, Attributes attributes)
@@ -23,7 +39,17 @@ class VolumeExtentReader final : public ExtentReader {
         file_(client.open_file(attributes_.inode_id)),
         data_end_(attributes_.hole_size == 0 ? attributes_.size : 0) {}
 
+  // The holes of a file with writable pages are unknown, so each block of zeros counts as one.
   Task<Result<DataExtent>> read_extent() override {
+    if (!attributes_.has_writable_pages) co_return co_await read_data();
+    if (remainder_.content.empty()) {
+      SHOAL_CO_ASSIGN(remainder_, co_await read_data());
+    }
+    co_return take_uniform_blocks(remainder_);
+  }
+
+ private:
+  Task<Result<DataExtent>> read_data() {
     if (offset_ == data_end_ && offset_ < attributes_.size) SHOAL_CO_TRY(co_await seek_data());
     if (offset_ >= attributes_.size) {
       SHOAL_CO_TRY(co_await check_unchanged(client_, attributes_));
@@ -35,7 +61,6 @@ class VolumeExtentReader final : public ExtentReader {
     co_return DataExtent{std::exchange(offset_, end), std::move(content)};
   }
 
- private:
   Task<Status> seek_data() {
     const InodeId inode_id = attributes_.inode_id;
     const Result<std::uint64_t> begin = co_await client_.seek_file(inode_id, offset_, SeekTarget::kData);
@@ -53,6 +78,7 @@ class VolumeExtentReader final : public ExtentReader {
   std::unique_ptr<OpenFile> file_;
   std::uint64_t offset_ = 0;
   std::uint64_t data_end_;  // There is no hole between offset_ and this.
+  DataExtent remainder_;    // Read, and not yet returned.
 };
 
 Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const Attributes& inode) {
@@ -118,7 +144,8 @@ Task<Result<SourceFile>> open_volume_file(Client& client, const Caller& caller,
   SHOAL_CO_ASSIGN(file.metadata, co_await read_metadata(client, caller, attributes));
   if (!S_ISREG(attributes.mode) || attributes.size == 0) co_return std::move(file);
   file.reader = std::make_unique<VolumeExtentReader>(client, attributes);
-  if (attributes.size > kChunkSize || attributes.hole_size != 0) co_return std::move(file);
+  if (attributes.size > kChunkSize || attributes.hole_size != 0 || attributes.has_writable_pages)
+    co_return std::move(file);
   const std::unique_ptr<ExtentReader> reader = std::move(file.reader);
   SHOAL_CO_ASSIGN(DataExtent extent, co_await reader->read_extent());
   SHOAL_CO_TRY(co_await check_unchanged(client, attributes));
