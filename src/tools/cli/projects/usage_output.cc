@@ -97,6 +97,28 @@ void print_usage_table(const Json& projects, const std::string& grouping) {
   print_table(rows);
 }
 
+// Fails with kTimeout as soon as a survey would give up.
+Task<Result<Attributes>> look_up_surveyed_project(ProjectSession& session, std::string path) {
+  Result<Attributes> root = ErrorCode::kTimeout;
+  bool is_answered = false;
+  Notifier answered(session.router.get_loop());
+  const auto look_up = [&]() -> Task<> {
+    root = co_await session.client.lookup_project(path);
+    is_answered = true;
+    answered.notify_all();
+  };
+  TaskScope lookup;
+  lookup.spawn(look_up());
+  if (!is_answered) co_await answered.wait_for(session.router.get_request_timeout());
+  co_return root;
+}
+
+void print_projects(const ProjectSession& session, const Json& projects, const std::string& grouping,
+                    bool is_complete) {
+  if (session.context.prints_json) return print_json({{"projects", projects}, {"complete", is_complete}});
+  print_usage_table(projects, grouping);
+}
+
 }  // namespace
 
 Json describe_project(const pb::Project& project) {
@@ -110,8 +132,15 @@ Task<Status> print_project_usage(ProjectSession& session, std::string path, std:
   pb::GetProjectUsage query;
   query.set_is_by_owner(grouping != "project");
   if (!path.empty()) {
-    SHOAL_CO_ASSIGN(const Attributes root, co_await session.client.lookup_project(path));
-    query.set_project_id(root.inode_id);
+    const Result<Attributes> root = co_await look_up_surveyed_project(session, path);
+    if (root.code() == ErrorCode::kTimeout) {
+      print_projects(session, Json::array(), grouping, /*is_complete=*/false);
+      co_return make_error(ErrorCode::kUnavailable,
+                           "the figures are incomplete: a replica set on the path {} does not answer",
+                           escape_name(path));
+    }
+    SHOAL_CO_TRY(root);
+    query.set_project_id(root->inode_id);
   }
   ProjectSurvey survey = co_await survey_projects(session.router, query);
   if (!path.empty()) {
@@ -126,11 +155,7 @@ Task<Status> print_project_usage(ProjectSession& session, std::string path, std:
   Json projects = Json::array();
   for (const pb::Project& project : survey.projects)
     projects.push_back(describe_project_usage(project, usages[project.project_id()], grouping));
-  if (session.context.prints_json) {
-    print_json({{"projects", projects}, {"complete", survey.is_complete}});
-  } else {
-    print_usage_table(projects, grouping);
-  }
+  print_projects(session, projects, grouping, survey.is_complete);
   if (survey.is_complete) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "the figures are incomplete: {}",
                        survey.silent_set_ids.empty()
