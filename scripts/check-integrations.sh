@@ -42,7 +42,7 @@ for check; do
       extract_package nginx
       ;;
     alerts)
-      test_names=(alerts-miss-faults)
+      test_names=(alerts-miss-faults unavailable-volume-activates-no-alert unavailable-volume-activates-no-alert.recovery)
       extract_package prometheus
       ;;
     *) exit_with_error "unknown check: $check. Expected samba, s3 or alerts" ;;

@@ -9,6 +9,15 @@ groups:
         annotations:
           summary: '{{ $value }} replica sets have no leader'
           description: 'Requests for their files wait. `shoal status` names the members to bring back.'
+      - alert: ShoalVolumeUnavailable
+        expr: >-
+          max by (job) (shoal_cluster_unavailable) > 0
+          unless max by (job) (shoal_cluster_sets{health="unavailable"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The volume does not serve all its files, although every set has a leader'
+          description: 'A recovery, a check for lost changes or a stalled handoff blocks requests. `shoal status` names the cause.'
       - alert: ShoalConfigurationStoreDown
         # ALERTS keeps it active after the servers' last samples have left the range.
         expr: >-

@@ -3,49 +3,16 @@
 An alert is active before its `for` duration has passed. alert_timelines.yml checks what takes hours.
 """
 # Properties: seconds=45
-import json
 import os
 import pathlib
-import subprocess
-import urllib.request
 
-from harness import MIB, Cluster, get_call_result, log, require, require_within, run_command, run_test, wait_until
-from harness import write_file
+from harness import MIB, get_call_result, log, require, run_command, run_test, wait_until, write_file
+from monitoring import RULES_PATH, MonitoredCluster, query_prometheus, start_prometheus
 
 TEST_SOURCE_DIRECTORY = pathlib.Path(__file__).parent
-RULES_PATH = TEST_SOURCE_DIRECTORY.parents[2] / "packaging/monitoring/prometheus-alerts.yml"
-PROMETHEUS_ADDRESS, MOUNT_ADDRESS = "127.0.0.1:9090", "127.0.0.1:9200"
+MOUNT_ADDRESS = "127.0.0.1:9200"
 # The machine's load can activate these.
 LOAD_ALERTS = {"ShoalSlowSyncs", "ShoalFrequentElections", "ShoalWrongClock", "ShoalMountStalled"}
-
-
-class MonitoredCluster(Cluster):
-    def create_node(self, kind, **overrides):
-        return super().create_node(kind, metrics_address=f"127.0.0.1:{self.allocate_port()}", **overrides)
-
-
-def query_prometheus(path):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    try:
-        return json.load(opener.open(f"http://{PROMETHEUS_ADDRESS}/api/v1/{path}"))["data"]
-    except OSError:
-        return None
-
-
-def start_prometheus(targets):
-    config = {
-        "global": dict(scrape_interval="1s", evaluation_interval="1s"),
-        "rule_files": [str(RULES_PATH)],
-        "scrape_configs": [dict(job_name="shoal", static_configs=[dict(targets=targets)])],
-    }
-    pathlib.Path("prometheus.yml").write_text(json.dumps(config))
-    options = ["--config.file=prometheus.yml", "--storage.tsdb.path=samples", "--log.level=warn"]
-    subprocess.Popen(["prometheus", *options, "--web.listen-address=" + PROMETHEUS_ADDRESS])
-
-    def count_scraped_targets():
-        return len((query_prometheus("query?query=shoal_layout_version") or {}).get("result", []))
-
-    require_within(lambda: count_scraped_targets() == len(targets), 120, "Prometheus has scraped every target")
 
 
 def list_rules():

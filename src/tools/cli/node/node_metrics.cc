@@ -128,6 +128,8 @@ void add_cluster_metrics(const pb::ClusterStatus& status, MetricSnapshot& snapsh
   snapshot.add_gauge("shoal_cluster_wrong_clock_servers",
                      "Storage servers whose clock is 1 s or more from the median",
                      std::ranges::count_if(status.servers(), has_wrong_clock));
+  snapshot.add_gauge("shoal_cluster_unavailable", "1 if the volume is unavailable or recovering",
+                     !status.sets().empty() && !status.is_serving() ? 1 : 0);
   snapshot.add_gauge("shoal_cluster_config_version", "Version of the configuration", status.config_version());
   snapshot.add_gauge("shoal_cluster_capacity_bytes", "Space for files, counting one replica",
                      status.usage().total_bytes());
