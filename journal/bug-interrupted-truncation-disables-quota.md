@@ -19,3 +19,5 @@ Two concurrent truncations to different sizes, each with over 1,024 ranges on bo
 
 **Tests.** `interrupted-truncation-disables-quota`, which now includes the overwrites. It truncates in the middle of twice as many ranges, since a truncation to 0 can no longer stop halfway.
 `BlockMapTest` has the steps.
+
+`truncated-sparse-file-keeps-ranges` grows such a file in each way.
