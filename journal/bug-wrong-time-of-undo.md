@@ -80,3 +80,4 @@ The finder's `restart-during-setback-reads-later-state` wrote the expected conte
 
 **Not fixed.** A step within a downtime can leave no evidence. That is so for both steps of a fault, for a setback that is shorter than the downtime if 0.4.0 logged its correction,
 and for the repetition above if no set was running. The marks then equal those of a history in which the answer is right.
+`fast-clock-corrected-in-downtime-reads-earlier-state` is marked for it.
