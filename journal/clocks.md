@@ -35,7 +35,7 @@ wrong clock the reference: 19 of 120 seeds of `wrong-clock` failed, all with the
 
 Offsets are multiples of 4 s, so sets that agree within 0.5 s compute the same one without talking to each other. Rounding
 up skips the clock ahead, and two sets that disagree would do that in turn with every request. A set therefore skips at most once
-in 30 s; between skips its offset is exact. Further attempts to round it [back off](bug-constant-skew-grows-catalog.md).
+in 30 s; between skips its offset is exact.
 
 The change time was also the version of cached content. It can now go back, so an inode stores its last timestamp too, but
 only where the two differ.

@@ -6,23 +6,15 @@ Trigger: the clocks are 25 s ahead, and are corrected while all servers are down
 before that downtime too. With --control, the clocks are always right.
 """
 # Properties: seconds=75
-import os
 import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, require, run_shoal, run_test, write_file
-from harness.processes import make_faketime_prefix
-
-OFFSET_PATH = TEST_DIRECTORY + "/offset"
-
-
-def set_clock_offset(seconds):
-    write_file(OFFSET_PATH + ".new", f"{seconds:+d}\n".encode())
-    os.rename(OFFSET_PATH + ".new", OFFSET_PATH)
+from harness.clocks import make_clock_prefix, set_clock_offset
 
 
 def check_promise():
     set_clock_offset(0 if IS_CONTROL else 25)
-    prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
+    prefix = make_clock_prefix()
     cluster = Cluster("60s")
     cluster.create_volume(3, get_prefix=lambda node: prefix)
     cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")

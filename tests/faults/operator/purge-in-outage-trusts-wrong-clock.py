@@ -7,47 +7,33 @@ Trigger: the clocks of one set jump ahead by 40 days, and the other set is unava
 host's clock is right. With --listing, the command only lists the files. With --control, the other set runs.
 """
 # Properties: seconds=25 variant=listing
-import os
 import sys
 import time
 
 from harness import (
     IS_CONTROL,
-    TEST_DIRECTORY,
     Cluster,
     log,
     make_directory_on_set,
     publish_files,
     run_shoal,
     run_test,
-    write_file,
 )
-from harness.processes import make_faketime_prefix
+from harness.clocks import make_node_clock_prefix, set_clock_offset
 
 FILE_COUNT = 5
 
 
-def set_clock_offset(name, seconds):
-    write_file(f"{TEST_DIRECTORY}/offset.new", f"{seconds:+d}\n".encode())
-    os.rename(f"{TEST_DIRECTORY}/offset.new", f"{TEST_DIRECTORY}/offset-{name}")
-
-
-def get_prefix(node):
-    set_clock_offset(node.name, 0)
-    offset_path = f"{TEST_DIRECTORY}/offset-{node.name}"
-    return make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1")
-
-
 def check_promise():
     cluster = Cluster("8s")
-    cluster.create_volume(6, get_prefix=get_prefix)
+    cluster.create_volume(6, get_prefix=make_node_clock_prefix)
     client = cluster.connect_client()
     set_id = cluster.locate_path("/")["inode"]["set_id"]
     directory = make_directory_on_set(cluster, client, "scratch", set_id)
     publish_files(client, [f"{directory}/{index}" for index in range(FILE_COUNT)])
     other_members = cluster.list_members(3 - set_id)
     for name in cluster.list_members(set_id):
-        set_clock_offset(name, 40 * 86400)
+        set_clock_offset(40 * 86400, name)
     time.sleep(5)
     if not IS_CONTROL:
         cluster.stop_nodes(*other_members[:2])

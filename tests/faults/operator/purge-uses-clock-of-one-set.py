@@ -11,19 +11,8 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, require, run_shoal, run_test, write_file
-from harness.processes import make_faketime_prefix
-
-
-def set_clock_offset(name, seconds):
-    write_file(f"{TEST_DIRECTORY}/offset.new", f"{seconds:+d}\n".encode())
-    os.rename(f"{TEST_DIRECTORY}/offset.new", f"{TEST_DIRECTORY}/offset-{name}")
-
-
-def get_prefix(node):
-    set_clock_offset(node.name, 0)
-    offset_path = f"{TEST_DIRECTORY}/offset-{node.name}"
-    return make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1")
+from harness import IS_CONTROL, Cluster, require, run_shoal, run_test, write_file
+from harness.clocks import make_node_clock_prefix, set_clock_offset
 
 
 def purge_across_outage(cluster, available_set_id, criteria):
@@ -39,7 +28,7 @@ def purge_across_outage(cluster, available_set_id, criteria):
 
 def check_promise():
     cluster = Cluster()
-    cluster.create_volume(9, get_prefix=get_prefix)
+    cluster.create_volume(9, get_prefix=make_node_clock_prefix)
     mount_point = cluster.mount_volume()
     paths = [f"/scratch/job{index}/output" for index in range(30)]
     for path in paths:
@@ -48,7 +37,7 @@ def check_promise():
     paths = [path for path in paths if cluster.locate_path(path)["inode"]["set_id"] != wrong_set_id]
     require(paths, "all files are on one set")
     for name in cluster.list_members(wrong_set_id)[:1 if IS_CONTROL else 2]:
-        set_clock_offset(name, 40 * 86400)
+        set_clock_offset(40 * 86400, name)
     time.sleep(5)
     criteria = "--older-than", "30d", "--not-accessed-for", "30d"
     if "--outage" in sys.argv:

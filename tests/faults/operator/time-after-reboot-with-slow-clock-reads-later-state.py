@@ -11,20 +11,14 @@ import os
 import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, require, run_shoal, run_test, write_file
-from harness.processes import make_faketime_prefix
+from harness.clocks import make_clock_prefix, set_clock_offset
 
-OFFSET_PATH = TEST_DIRECTORY + "/offset"
 DOWNTIME_SECONDS = 40
-
-
-def set_clock_offset(seconds):
-    write_file(OFFSET_PATH + ".new", f"{seconds:+d}\n".encode())
-    os.rename(OFFSET_PATH + ".new", OFFSET_PATH)
 
 
 def check_promise():
     set_clock_offset(0)
-    prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
+    prefix = make_clock_prefix()
     cluster = Cluster("60s")
     cluster.create_volume(3, get_prefix=lambda node: prefix)
     cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")

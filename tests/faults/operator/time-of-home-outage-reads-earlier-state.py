@@ -19,25 +19,13 @@ from harness import (
     require,
     run_shoal,
     run_test,
-    write_file,
 )
-from harness.processes import make_faketime_prefix
-
-
-def set_clock_offset(name, seconds):
-    write_file(f"{TEST_DIRECTORY}/offset.new", f"{seconds:+d}\n".encode())
-    os.rename(f"{TEST_DIRECTORY}/offset.new", f"{TEST_DIRECTORY}/offset-{name}")
-
-
-def get_prefix(node):
-    set_clock_offset(node.name, 0)
-    offset_path = f"{TEST_DIRECTORY}/offset-{node.name}"
-    return make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={offset_path}", "FAKETIME_CACHE_DURATION=1")
+from harness.clocks import make_node_clock_prefix, set_clock_offset
 
 
 def check_promise():
     cluster = Cluster("60s")
-    cluster.create_volume(6, get_prefix=get_prefix)
+    cluster.create_volume(6, get_prefix=make_node_clock_prefix)
     cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")
     home_id = cluster.locate_path("/genomes")["inode"]["set_id"]
     home_members, other_members = cluster.list_members(home_id), cluster.list_members(3 - home_id)
@@ -49,7 +37,7 @@ def check_promise():
 
     cluster.stop_nodes(*home_members)
     for name in other_members:
-        set_clock_offset(name, 0 if IS_CONTROL else 3600)
+        set_clock_offset(0 if IS_CONTROL else 3600, name)
     time.sleep(4)
     client.library.write_range(file, b"new", 0)
     time.sleep(20)

@@ -10,20 +10,14 @@ import sys
 import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, Cluster, read_file, require, run_shoal, run_test, write_file
-from harness.processes import make_faketime_prefix
+from harness.clocks import make_clock_prefix, set_clock_offset
 
-OFFSET_PATH = TEST_DIRECTORY + "/offset"
 CLOCK_ERROR = 0 if IS_CONTROL else -3600
 IS_INITIAL = "--initial" in sys.argv or "--restart" in sys.argv
 
 
-def set_clock_offset(seconds):
-    write_file(OFFSET_PATH + ".new", f"{seconds:+d}\n".encode())
-    os.rename(OFFSET_PATH + ".new", OFFSET_PATH)
-
-
 def get_prefix(node):
-    prefix = make_faketime_prefix(f"FAKETIME_TIMESTAMP_FILE={OFFSET_PATH}", "FAKETIME_CACHE_DURATION=1")
+    prefix = make_clock_prefix()
     return [] if node.name == "s3" else prefix
 
 
