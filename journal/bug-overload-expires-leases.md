@@ -22,12 +22,7 @@ A silence that an overload explains is therefore logged as 0, for page leases to
 **Wrong guesses.** The first four versions of `overload-revokes-write-lease` passed without the fix. In one, no write lease was held.
 The others used publishes, which need several round trips, so the holder's write could overtake most of the burst.
 
-**Open.** `overload-frees-large-open-files.small`, whose files have 7 bytes, lost all 40 in 1 of 10 runs. The cause is not traced, and no fix was tried.
-Probably the leader hands over, the queue then holds only handshakes and closed connections, and the successor never detects the overload.
-That would free files of any size, so both variants and `overload-frees-open-files` are marked `may_pass`. Frequent failures of these three mean that a fix above is broken.
-
-**Limit.** A leader can still hand over as `unreachable` in the first 2 s of a queue, before a late request has arrived. That repeats the burst.
-In 1 of 6 runs of `overload-frees-open-files`, 13 clients kept their files but lost their locks. Its cause was not traced.
+A queue from which the leader receives no request [escaped this fix](bug-undetected-queue-frees-open-files.md).
 
 **Costs.** On an overloaded set, a dead client's mapped pages and buffered files block others for longer. The space of files that were open when they were unlinked can stay in use until 34 s after the overload.
 A client's request without bulk content has 9 more bytes.

@@ -12,7 +12,7 @@ and one whose next renewal is in the queue have sent it the same bytes for 25 s.
 
 **Wrong guess.** The first test published files. Those calls take several requests, so the queue emptied in waves, the set was mostly not overloaded, and the test passed without the fix.
 
-**Tests.** `overload-keeps-lock-of-dead-client`, and `overload-is-reported-and-keeps-locks` for live clients behind a queue of 22 s.
+**Tests.** `overload-keeps-lock-of-dead-client`, and `overload-is-reported-and-keeps-locks` for live clients behind a queue of 22 s. The first one's variant `.long-queue` is an expected failure.
 
 ## The silence timeout of a connection
 

@@ -11,7 +11,7 @@ It changes nothing while all requests pass one queue. A waiting reader repeats i
 
 **Costs.** If a queue delays a live holder but not another active client of that set, the holder can lose its lease after about 12 s, as one that is cut off does.
 
-**Limits.** Two slow sessions still make a quiet set count as overloaded. That lengthens a dead client's locks and keeps the space of its unlinked files.
+**Limits.** Two slow sessions still make a quiet set count as overloaded. That keeps the space of unlinked files, and [can lengthen](bug-undetected-queue-frees-open-files.md#a-dead-clients-locks) a dead client's locks.
 A page lease keeps the longest limit since its last renewal, including that of a time without timely requests before the reader arrived.
 
 **Tests.** `stress/slow-clients-delay-recall` and its variant `.mapping`.

@@ -51,6 +51,5 @@ None of these was attempted here.
 | `degraded-set-stops-without-store` | The set has no [witness](witness-lease.md). P6 no longer exempts it |
 | `UnrevokedServerNeedsAnAdministratorsSignatureToRevokeOthers` | A client enforces entries that it cannot verify, which `rotation-drops-revocations` needs |
 | `stat-outlasts-request-timeout` (K92) | With the name's set running and the inode's down, `stat`, `open` and a listing took 2.1 to 2.3 timeouts, and a create 3.1. The library takes one, and so does a mount of a volume with one set |
-| `partitioned-writer-blocks-readers.failovers` | The duration of a partition is not logged, so each failover restarts the 12 s |
 | `failovers-keep-quota-of-removed-file` | Each leader restarts the grace period of unlinked files |
 | `deep-tree-exhausts-memory-of-tree-commands.whole` | The locks of a removal grow with the square of the depth. It passed in 3 of 3 runs, in about 5 minutes |

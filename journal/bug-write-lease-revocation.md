@@ -10,6 +10,9 @@ Models that tested the clients independently found them.
 | A rolling restart blocked a `stat` for 58 s | Each leader counted anew | The silence is logged in the lease's record. A successor that has not heard from the holder continues it, and waits at least 1.2 watch terms |
 | `shoal clients` listed an evicted mount for 5 minutes | An eviction freed no write lease. A recovery freed none either, and the leaders kept its evicted clients in their lists | The release of an evicted client waits for the revocation of its write leases. A recovery's fence revokes all, and clears the list |
 
+The first fix did not log the duration of a partition, so six restarts of the leader blocked a `stat` for 65 s (the rest of K70). `silence_ms` now holds the longer of both durations.
+A successor continues it once it has itself seen the partition for 2 s, if that began in the first 4.8 s of its recall.
+
 ## Failed attempts and wrong guesses
 
 - Deleting only the holder's early release saved the writes, but a writer that was cut off from one set then blocked `ls -l` for over 75 s (`partitioned-writer-blocks-readers`).
@@ -21,8 +24,8 @@ Models that tested the clients independently found them.
 ## Cost
 
 The first call that meets a long-dead writer now waits 4.8 s instead of none. A reader waits for as long as a set of the buffered chunks is down.
-`LeaseRecord` has the new field `silence_ms`, and `Recall.is_uncontended` is gone. The duration of a partition is not logged, so a failover restarts it.
+`LeaseRecord` has the new field `silence_ms`, and `Recall.is_uncontended` is gone.
 
 ## Tests
 
-The four scripts with their variants, and `partitioned-writer-blocks-readers` on a mount with `write_behind`.
+The four scripts with their variants, and `partitioned-writer-blocks-readers` on a mount with `write_behind`. Its variant `.failovers` covers the logged partition.

@@ -81,7 +81,17 @@ A client's load on a set falls while that set answers late, so the set recovers 
 | A direct renewal beside a relayed one | None for 2 s, if the set's last direct answer took 0.3 s | |
 
 A client's request states when it should arrive, on the leader's clock, and for a successor in the set's wall time. If most requests of several sessions are 150 ms late for 0.3 s, the leader has a *queue*, and does not hand over as `unreachable` unless no byte of a client has arrived for 2 s.
-If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence, but for these the delay is at most the time since the last timely request. The grace period of open unlinked files, and the retention of their uses, start again. That ends after 8 timely requests, or 15 s without a late one.
+If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence. A delay counts at most as the time since the last timely request unless, for locks, eight sessions have been late. The overload ends after 8 timely requests, or 15 s without a late one. A lock's timeout is 15 s again 34 s after the last delay of over 3 s.
+
+A queue can hold only handshakes and the data of closed connections, so that the leader receives no request. Only a timely request proves that there is no queue. A term begins without that proof, and a late request revokes it.
+
+| State | Locks and leases | Unlinked files |
+|---|---|---|
+| Overloaded | The longer timeout | The grace period, and the retention of uses, start again |
+| Eight handshakes are over 1 s old | The longer timeout, for their age | The same |
+| No proof, and a handshake is over 1 s old or the set was overloaded at a late request in the last 34 s | The longer timeout, for a delay since the last request | The same, after 5 s without a timely request |
+| No proof, in the 34 s after the term's start or a late request | The normal timeout | The same |
+| A proof, and a handshake is over 1 s old | The normal timeout | The same |
 
 ## Directories
 

@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
+
 #include "base/common/units.h"
 #include "proto/set_service.pb.h"
 #include "protocol/placement.h"
@@ -36,16 +38,19 @@ class LeaderClocks {
   }
 
   // Sets `result` to the latest time on the leader's clock at which a request that is sent at `time` arrives,
-  // if neither it nor the last reply is delayed. Only a hint depends on it, so it allows for a clock rate
-  // error of 1%.
+  // if neither it nor the last reply is delayed. It allows for a clock rate error of 1%, up to a limit that
+  // keeps the delayed request of a long-idle client from counting as timely.
   void estimate_arrival_time(SetId set_id, MonotonicTime time, pb::LeaderTime& result) {
     const Sample& sample = samples_[set_id];
-    const Duration max_elapsed = (time - sample.received_at) / 100 * 101;
+    const Duration elapsed = time - sample.received_at;
+    const Duration max_elapsed = elapsed + std::min(elapsed / 100, kMaxArrivalTimeAllowance);
     result.set_leader_id(sample.leader_id);
     result.set_time_ns((sample.leader_time + max_elapsed).count());
   }
 
  private:
+  static constexpr Duration kMaxArrivalTimeAllowance = 1s;
+
   struct Sample {
     std::uint64_t leader_id = 0;
     Duration leader_time{};

@@ -120,6 +120,11 @@ MonotonicTime Listener::get_last_client_input_time() const {
   return input_time;
 }
 
+Duration Listener::get_handshake_age(int index) const {
+  if (std::ssize(unauthenticated_connections_) <= index) return {};
+  return context_.loop.now() - links_.at(unauthenticated_connections_.get_id(index))->get_accept_time();
+}
+
 void Listener::remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) {
   const std::string message = fmt::format("closed the connection from {}: {}", remote_address, error.message);
   if (error.code == ErrorCode::kAccessDenied) {

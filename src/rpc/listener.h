@@ -27,6 +27,7 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due);
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const { return admission_->get_statistics(); }
   [[nodiscard]] MonotonicTime get_last_client_input_time() const;
+  [[nodiscard]] Duration get_handshake_age(int index) const;
 
  private:
   void request_handshake(ConnectionId connection_id) override;

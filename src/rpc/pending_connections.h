@@ -1,6 +1,7 @@
 // Accepted connections that have not finished their handshake, grouped by the peer's host.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <set>
@@ -20,10 +21,12 @@ class PendingConnections {
   // Returns the oldest connection of the hosts that have the most, so that a host with many displaces only
   // its own. Requires size() > 0.
   [[nodiscard]] ConnectionId get_eviction_candidate() const { return host_ranks_.begin()->second; }
+  // `index` 0 is the oldest connection. Requires index < size().
+  [[nodiscard]] ConnectionId get_id(int index) const { return std::next(hosts_.begin(), index)->first; }
   [[nodiscard]] std::size_t size() const { return hosts_.size(); }
 
  private:
-  absl::flat_hash_map<ConnectionId, std::string> hosts_;
+  absl::btree_map<ConnectionId, std::string> hosts_;
   absl::flat_hash_map<std::string, std::set<ConnectionId>> ids_by_host_;
   // For each host, its negated connection count and its oldest connection.
   std::set<std::pair<std::ptrdiff_t, ConnectionId>> host_ranks_;

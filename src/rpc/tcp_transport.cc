@@ -225,6 +225,11 @@ std::optional<MonotonicTime> TcpTransport::get_last_client_input_time() const {
   return listener ? listener->get_last_client_input_time() : MonotonicTime::min();
 }
 
+Duration TcpTransport::get_handshake_age(int index) const {
+  const std::optional<Listener>& listener = state_->listener;
+  return listener ? listener->get_handshake_age(index) : Duration::zero();
+}
+
 EventLoop& TcpTransport::get_loop() { return state_->context.loop; }
 
 }  // namespace shoal

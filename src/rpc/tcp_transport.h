@@ -102,6 +102,7 @@ class TcpTransport final : public Transport {
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due) override;
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;
   [[nodiscard]] std::optional<MonotonicTime> get_last_client_input_time() const override;
+  [[nodiscard]] Duration get_handshake_age(int index) const override;
   EventLoop& get_loop() override;
 
  private:

@@ -137,6 +137,8 @@ class Transport {
   [[nodiscard]] virtual std::optional<MonotonicTime> get_last_client_input_time() const {
     return std::nullopt;
   }
+  // The age of an accepted connection whose handshake is unfinished, or 0. `index` 0 is the oldest one.
+  [[nodiscard]] virtual Duration get_handshake_age(int /*index*/) const { return {}; }
 
   virtual EventLoop& get_loop() = 0;
 

@@ -232,7 +232,7 @@ Task<> FileUseLog::expire_uses() {
     if (now - std::exchange(expired_at_, now) > kMaxPause || context_.deadlines.has_overdue_proposal())
       mark_loss();
     add_unrecorded_move_gaps();
-    if (overload_.is_overloaded()) overloaded_at_ = now;
+    if (overload_.may_delay_renewals()) overloaded_at_ = now;
     if (now <= overloaded_at_ + kUseRetention) continue;
     while (!uses_.empty() && now - uses_.front().end_time > kUseRetention) uses_.pop_front();
     std::erase_if(gaps_, [&](const Gap& gap) { return now - gap.time > kUseRetention; });

@@ -98,7 +98,7 @@ class FileUseLog {
   std::array<FileUse, 512> recent_uses_{};                     // Direct-mapped, to skip repetitions.
   absl::flat_hash_map<std::uint64_t, SessionReport> reports_;  // By session.
   MonotonicTime expired_at_;
-  // An overload delays renewals, so the age of a record counts from the last overload at the earliest.
+  // The age of a record counts from the last time at which a queue may have delayed renewals.
   MonotonicTime overloaded_at_ = MonotonicTime::min();
   std::vector<Gap> gaps_;
   std::map<std::uint64_t, MonotonicTime> unrecorded_since_;  // By the epoch of a finished move to this set.

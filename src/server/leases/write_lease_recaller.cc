@@ -74,6 +74,15 @@ void WriteLeaseRecaller::Period::extend_to(MonotonicTime now) {
   end_time = now;
 }
 
+Duration WriteLeaseRecaller::Recall::measure_partition(MonotonicTime now) const {
+  if (!partition.is_current(now)) return {};
+  const Duration duration = partition.end_time - partition.start_time;
+  // A failover itself can make a set unreachable for a moment.
+  const bool is_continuation =
+      partition.start_time <= start_time + kMinRecallDuration && duration >= Period::kMaxGap;
+  return is_continuation ? inherited_duration + duration : duration;
+}
+
 void WriteLeaseRecaller::record_stalled_writes(const pb::SetRequest& request) {
   const InodeId inode_id = request.acknowledge_recall().stalled_inode_id();
   const auto recall = recalls_.find(inode_id);
@@ -104,7 +113,9 @@ Task<> WriteLeaseRecaller::log_silence(pb::LeaseRecord record, Duration silence)
 
 Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
   Recall& recall = recalls_.at(inode_id);
-  MonotonicTime push_time = context_.loop.now();
+  MonotonicTime push_time = recall.start_time = context_.loop.now();
+  if (const pb::LeaseRecord* record = context_.state.lease_records.find_write_lease(inode_id))
+    recall.inherited_duration = record->silence_ms() * 1ms;
   while (const pb::LeaseRecord* record = context_.state.lease_records.find_write_lease(inode_id)) {
     const MonotonicTime now = context_.loop.now();
     const std::uint64_t holder_id = record->holder_id();
@@ -114,16 +125,15 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
       const Duration silence = measure_silence(*record);
       const MonotonicTime renewal_time = watches_.get_renewal_time(holder_id);
       recall.max_live_silence = std::max(recall.max_live_silence, overload_.get_max_live_silence());
+      const Duration partition_duration = recall.measure_partition(now);
       // A successor would compare a logged silence with kWriteLeaseTimeout before it has found the overload.
-      const Duration logged_silence = recall.max_live_silence > kWriteLeaseTimeout ? 0s : silence;
+      const Duration logged_silence =
+          recall.max_live_silence > kWriteLeaseTimeout ? 0s : std::max(silence, partition_duration);
       // A logged silence precedes the takeover, after which a holder gets one term to find this leader.
       const bool is_silent =
           (silence >= kMinRecallDuration && now >= renewal_time + kWriteLeaseTimeout) ||
           (silence >= kWriteLeaseTimeout && now >= renewal_time + add_clock_error(kLongWatchTerm));
-      const bool is_partitioned =
-          recall.partition.is_current(now) &&
-          recall.partition.end_time - recall.partition.start_time >= kWriteLeaseTimeout;
-      if ((is_silent && silence >= recall.max_live_silence) || is_partitioned ||
+      if ((is_silent && silence >= recall.max_live_silence) || partition_duration >= kWriteLeaseTimeout ||
           context_.state.evicted_clients.get_ids().contains(holder_id)) {
         const pb::LeaseRelease revocation = make_revocation(*record);
         log_.start_releases({&revocation, 1}, Urgency::kImmediate);

@@ -1,9 +1,9 @@
 // Ends the write leases that other sessions' requests conflict with. A holder answers a recall by saving its
 // buffered writes and releasing the lease. It loses the lease otherwise, and the state machine then refuses
 // those writes, only if it is evicted, or if for kWriteLeaseTimeout of the recall it
-// - is silent, and no overload explains it. That duration is logged, so the next leader or owner continues
-// it.
+// - is silent, and no overload explains it.
 // - cannot reach a set that has some of its chunks and that answers this leader.
+// That duration is logged, so the next leader or owner continues it.
 #pragma once
 
 #include "server/leases/set_prober.h"
@@ -41,6 +41,11 @@ class WriteLeaseRecaller {
   };
 
   struct Recall {
+    // Returns for how long the holder has been unable to reach a set, or 0 if it reaches all.
+    [[nodiscard]] Duration measure_partition(MonotonicTime now) const;
+
+    MonotonicTime start_time;
+    Duration inherited_duration{};  // Logged before start_time.
     Period partition;
     Duration max_live_silence{};  // The greatest of OverloadDetector during the recall.
     bool is_logging_silence = false;

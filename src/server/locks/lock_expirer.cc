@@ -51,13 +51,16 @@ bool LockExpirer::is_renewal_delayed(std::string_view key, MonotonicTime start_t
 
 LockExpirer::Observation LockExpirer::observe_record(std::string_view key, const pb::HeldFileLocks& record,
                                                      const Scan& scan) {
-  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms, scan.lock_timeout};
+  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms,
+                      compute_lock_timeout(scan.queue_delay)};
   if (scan.renewed_keys.contains(std::string(key))) {
     current.silence = {};
   } else if (const auto last = scan.previous_observations.find(std::string(key));
              last != scan.previous_observations.end() && last->second.renewed_at == current.renewed_at) {
     current.silence = last->second.silence;
-    current.timeout = std::max(current.timeout, last->second.timeout);
+    // A live holder has reconnected by the end of this period, however long the queue was.
+    if (current.time < last_queue_time_ + kOrphanGracePeriod)
+      current.timeout = std::max(current.timeout, last->second.timeout);
     if (!is_renewal_delayed(key, last->second.time, scan))
       current.silence += std::min(current.time - last->second.time, kMaxCountedInterval);
   }
@@ -69,7 +72,8 @@ LockExpirer::Observation LockExpirer::observe_record(std::string_view key, const
 Task<> LockExpirer::scan_records() {
   Scan scan{.previous_observations = std::exchange(observations_, {}),
             .renewed_keys = std::exchange(renewed_keys_, {}),
-            .lock_timeout = compute_lock_timeout(overload_.take_max_delay())};
+            .queue_delay = overload_.take_max_delay()};
+  if (compute_lock_timeout(scan.queue_delay) > kFileLockTimeout) last_queue_time_ = context_.loop.now();
   for (const auto& [epoch, slots] : find_unrecorded_slots(context_)) scan.unrecorded_slots.add(slots);
   for (std::optional<std::string> cursor = ""; cursor;) {
     pb::SetCommand silences;
@@ -80,13 +84,14 @@ Task<> LockExpirer::scan_records() {
       const Observation observation = observe_record(key, record, scan);
       const Duration silence = observation.silence;
       // A successor would compare a logged silence with kFileLockTimeout.
+      const Duration logged_silence = silence - scan.queue_delay;
       const bool may_log_silence = !record.locks().empty() && observation.timeout == kFileLockTimeout;
       if (silence >= (record.locks().empty() ? kRetryRetention : observation.timeout)) {
         expiry.mutable_expire_file_locks()->add_keys(std::string(key));
         expiry.mutable_expire_file_locks()->set_deadline(context_.state.get_clock());
-      } else if (may_log_silence && silence > record.silence_ms() * 1ms &&
+      } else if (may_log_silence && logged_silence > record.silence_ms() * 1ms &&
                  context_.estimate_age(record.renewed_at()) >= kOverdueAge) {
-        add_silence(silences, key, record.renewed_at(), silence);
+        add_silence(silences, key, record.renewed_at(), logged_silence);
       }
       if (++key_count == kBatchKeyCount) cursor = std::string(key) + '\0';
       return !cursor;

@@ -49,7 +49,7 @@ class LockExpirer {
     ObservationMap previous_observations;
     absl::flat_hash_set<std::string> renewed_keys;
     SlotSet unrecorded_slots;
-    Duration lock_timeout{};
+    Duration queue_delay{};
   };
 
   Task<> scan_periodically();
@@ -62,6 +62,8 @@ class LockExpirer {
   LeaderContext& context_;
   OverloadDetector& overload_;
   ObservationMap observations_;
+  MonotonicTime last_queue_time_ =
+      MonotonicTime::min();                        // The last scan at which a queue raised the timeout.
   absl::flat_hash_set<std::string> renewed_keys_;  // Since the start of the last scan.
   PendingRenewalSet pending_renewals_;
   TaskScope tasks_;

@@ -63,7 +63,7 @@ void ProjectReporter::expire_status(ProjectId project_id) {
 }
 
 Duration ProjectReporter::get_removal_delay() const {
-  return std::max(term_start_time_ + kSpaceWaitTimeout - context_.loop.now(), Duration::zero());
+  return std::max(context_.renewals_blocked_at + kSpaceWaitTimeout - context_.loop.now(), Duration::zero());
 }
 
 Task<> ProjectReporter::run_reports() {

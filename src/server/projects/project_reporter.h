@@ -40,8 +40,8 @@ class ProjectReporter {
   Task<pb::ProjectStatus> fetch_status(ProjectId project_id);
   // Discards the status, and the answer to a report in flight.
   void expire_status(ProjectId project_id);
-  // A new leader starts the grace periods again. Returns the time until it has freed the closed files that
-  // were unlinked before its term.
+  // A new leader or a queue starts the grace periods again. Returns the time until the closed files that were
+  // unlinked before that are freed.
   [[nodiscard]] Duration get_removal_delay() const;
 
  private:
@@ -58,7 +58,6 @@ class ProjectReporter {
   Task<> send_report(std::multimap<Slot, pb::ProjectUsageRow> rows, bool needs_current_usage);
 
   LeaderContext& context_;
-  MonotonicTime term_start_time_ = context_.loop.now();
   std::map<ProjectId, ProjectState> projects_;
   absl::btree_set<ProjectId> requested_ids_;
   Notifier requested_{context_.loop};

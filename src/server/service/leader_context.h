@@ -66,6 +66,9 @@ struct LeaderContext {
   RetryIdAllocator retry_ids{loop.generate_random()};
   // By source: the slots that this set has taken over, and when the source last redirected clients.
   std::map<SetId, std::pair<SlotSet, MonotonicTime>> source_contacts;
+  // The grace period of unlinked files counts from here: the start of the term, or GarbageCollector's last
+  // sample at which no read was answered or a queue may have delayed renewals.
+  MonotonicTime renewals_blocked_at = loop.now();
   std::uint64_t verified_revival_version = 0;  // Caches the record for is_ownership_verified.
   // A suspended leader serves no client and changes no slot's records, so it logs no expiry. It resumes only
   // for a recovery, which evicts all clients. Otherwise a new SetLeader replaces it, as after a failover.

@@ -1,6 +1,8 @@
 #include "server/service/overload_detector.h"
 
 #include "protocol/file_lock_rules.h"
+#include "protocol/protocol_limits.h"
+#include "routing/router.h"
 
 namespace shoal {
 namespace {
@@ -12,6 +14,14 @@ constexpr Duration kMaxTimelyDelay = 1s;
 constexpr Duration kMaxRenewalInterval = 4min;
 // A renewal passes the queue on a connection that its sender then closes, twice in a handshake, and again.
 constexpr int kQueuePassCount = 4;
+// This many late sessions or stalled handshakes show a queue even if other clients bypass it. One client or
+// stray peer leaves fewer handshakes behind.
+constexpr int kMinQueuedClientCount = 8;
+// A shorter interruption is within the margin of an unlinked file's grace period.
+constexpr Duration kMaxTimelyRequestInterval = kHandleRenewalPeriod + kMaxTimelyDelay;
+// A set without clients receives no timely request, and frees its unlinked files after twice their grace
+// period.
+constexpr Duration kMaxUnobservedQueueDuration = kOrphanGracePeriod;
 
 Duration compute_delay(std::int64_t expected_time_ns, std::int64_t time_ns) {
   return Duration(expected_time_ns > 0 && expected_time_ns < time_ns ? time_ns - expected_time_ns : 0);
@@ -23,41 +33,84 @@ Duration compute_queued_renewal_interval(Duration queue_delay) {
   return std::min(kLockRenewalPeriod + kQueuePassCount * queue_delay, kMaxRenewalInterval);
 }
 
-OverloadDetector::OverloadDetector(const LeaderContext& context)
+OverloadDetector::OverloadDetector(const LeaderContext& context, const Transport& transport)
     : context_(context),
+      transport_(transport),
       queue_({.max_timely_delay = 150ms, .min_duration = 300ms, .retention = 30s}),
       overload_({.max_timely_delay = kMaxTimelyDelay, .min_duration = 2s, .retention = 15s}) {}
 
-void OverloadDetector::record_request(const pb::SetRequest& request) {
+void OverloadDetector::record_request(const pb::SetRequest& request, const std::vector<Bytes>& payloads) {
   const pb::LeaderTime& expected_time = request.expected_arrival_time();
   const std::uint64_t session_id =
       request.has_retry_id() ? request.retry_id().session_id() : request.opener_session_id();
   if (expected_time.leader_id() == 0 || session_id == 0) return;
+  const MonotonicTime now = context_.loop.now();
   const pb::LeaderTime time = context_.deadlines.get_time();
   // A new leader's first reply to the sender can be behind the queue, so only the wall time relates them.
-  const Duration delay =
-      expected_time.leader_id() == time.leader_id()
-          ? compute_delay(expected_time.time_ns(), time.time_ns())
-          : std::min(compute_delay(expected_time.agreed_time(), context_.log.get_agreed_time_ns()),
-                     context_.loop.now() - start_time_);
+  const bool has_own_clock = expected_time.leader_id() == time.leader_id();
+  const Duration measured_delay =
+      has_own_clock ? compute_delay(expected_time.time_ns(), time.time_ns())
+                    : compute_delay(expected_time.agreed_time(), context_.log.get_agreed_time_ns());
+  const bool is_timely = measured_delay <= kMaxTimelyDelay;
+  if (is_timely) {
+    last_timely_time_ = now;
+    unverified_time_.reset();
+  }
+  // The transfer of bulk content is no delay.
+  if (has_bulk_content(payloads)) return;
+  const Duration delay = has_own_clock ? measured_delay : std::min(measured_delay, now - start_time_);
   for (LatePeriod* period : {&queue_, &overload_})
     period->record_request(session_id, delay, MonotonicTime(Duration(time.time_ns())));
   max_delay_ = std::max(max_delay_, delay);
-  last_expected_time_ = context_.loop.now() - delay;
-  if (delay <= kMaxTimelyDelay) last_timely_time_ = context_.loop.now();
+  last_expected_time_ = now - delay;
+  if (is_timely) return;
+  was_overloaded_ = is_overloaded() || (was_overloaded_ && is_unverified());
+  unverified_time_ = now;
+}
+
+bool OverloadDetector::is_unverified() const {
+  return unverified_time_ && context_.loop.now() < *unverified_time_ + kMaxUnobservedQueueDuration;
+}
+
+bool OverloadDetector::has_stalled_handshake() const {
+  return transport_.get_handshake_age(0) > kMaxTimelyDelay;
+}
+
+Duration OverloadDetector::measure_handshake_delay() const {
+  const Duration age = transport_.get_handshake_age(kMinQueuedClientCount - 1);
+  return age > kMaxTimelyDelay ? age : Duration::zero();
+}
+
+bool OverloadDetector::may_delay_renewals() const {
+  return is_overloaded() || measure_handshake_delay() > 0s ||
+         (context_.loop.now() - last_timely_time_ > kMaxTimelyRequestInterval &&
+          (is_unverified() || has_stalled_handshake()));
+}
+
+bool OverloadDetector::has_sign_of_queue() const {
+  return is_overloaded() || (was_overloaded_ && is_unverified()) ||
+         (unverified_time_ && has_stalled_handshake());
+}
+
+Duration OverloadDetector::compute_shared_delay(Duration request_delay) const {
+  // A shared queue was empty when the last timely request passed. A longer delay is its sender's own backlog.
+  const MonotonicTime now = context_.loop.now();
+  return std::min(std::max(request_delay, now - last_expected_time_), now - last_timely_time_);
 }
 
 Duration OverloadDetector::take_max_delay() {
-  const Duration max_delay =
-      std::max(std::exchange(max_delay_, {}), context_.loop.now() - last_expected_time_);
-  return is_overloaded() ? max_delay : Duration::zero();
+  const Duration request_delay = std::exchange(max_delay_, {});
+  const Duration max_delay = overload_.get_session_count() < kMinQueuedClientCount
+                                 ? compute_shared_delay(request_delay)
+                                 : std::max(request_delay, context_.loop.now() - last_expected_time_);
+  return std::max(has_sign_of_queue() ? max_delay : Duration::zero(), measure_handshake_delay());
 }
 
 Duration OverloadDetector::get_max_live_silence() const {
-  const Duration delay = std::max(overload_.get_peak_delay(), context_.loop.now() - last_expected_time_);
-  // A shared queue was empty when the last timely request passed. A longer delay is its sender's own backlog.
-  const Duration shared_delay = std::min(delay, context_.loop.now() - last_timely_time_);
-  return is_overloaded() ? compute_queued_renewal_interval(shared_delay) : Duration::zero();
+  const Duration delay =
+      std::max(has_sign_of_queue() ? compute_shared_delay(overload_.get_peak_delay()) : Duration::zero(),
+               measure_handshake_delay());
+  return delay > 0s ? compute_queued_renewal_interval(delay) : delay;
 }
 
 void OverloadDetector::LatePeriod::record_request(std::uint64_t session_id, Duration delay,
@@ -70,13 +123,12 @@ void OverloadDetector::LatePeriod::record_request(std::uint64_t session_id, Dura
     score_ = 0;
     peak_delay_ = {};
     start_time_ = now;
-    first_session_id_ = session_id;
-    has_other_session_ = false;
+    session_ids_.clear();
   }
   score_ = std::min(score_ + 1, kMaxScore);
   peak_delay_ = std::max(peak_delay_, delay);
   last_late_time_ = now;
-  has_other_session_ |= session_id != first_session_id_;
+  if (get_session_count() < kMinQueuedClientCount) session_ids_.insert(session_id);
 }
 
 bool OverloadDetector::LatePeriod::has_ended(MonotonicTime now) const {
@@ -84,7 +136,7 @@ bool OverloadDetector::LatePeriod::has_ended(MonotonicTime now) const {
 }
 
 bool OverloadDetector::LatePeriod::is_confirmed(MonotonicTime now) const {
-  return !has_ended(now) && has_other_session_ && last_late_time_ - start_time_ >= limits_.min_duration;
+  return !has_ended(now) && get_session_count() > 1 && last_late_time_ - start_time_ >= limits_.min_duration;
 }
 
 }  // namespace shoal

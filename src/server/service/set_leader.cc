@@ -14,6 +14,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
     : context(machine, log, transport, layout),
       holder_connections(connections),
       gate(context),
+      overload(context, transport),
       file_uses(context, transport, overload),
       watches(context, lease_log, connections),
       write_leases(context, lease_log, connections, watches, overload),

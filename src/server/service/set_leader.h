@@ -70,7 +70,7 @@ class SetLeader {
   ProjectHome project_home{context};
   ProjectReporter project_reporter{context};
   QuotaGate quota_gate{context, project_reporter};
-  OverloadDetector overload{context};
+  OverloadDetector overload;
   FileUseLog file_uses;
   LeaseLog lease_log{context};
   WatchTable watches;

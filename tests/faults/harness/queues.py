@@ -19,3 +19,11 @@ def create_queues(servers):
         rules += f"tcp dport {server.port} meta skgid != {ports} meta length > 70 meta priority set 1:{index}\n"
     chain = f"chain output {{\ntype filter hook output priority 0;\n{rules}}}"
     run_command("nft", "-f", "-", input=f"table inet queues {{\n{chain}\n}}\n")
+
+
+def create_shared_queue(servers, includes_empty_packets=False):
+    """As create_queues, with one queue for all servers. With `includes_empty_packets`, a connect waits in it too."""
+    create_queues(servers)
+    ports, min_length = format_set(server.port for server in servers), 0 if includes_empty_packets else 70
+    rule = f"tcp dport {ports} meta skgid != {ports} meta length > {min_length} meta priority set 1:1"
+    run_command("nft", "-f", "-", input=f"add rule inet queues output {rule}\n")

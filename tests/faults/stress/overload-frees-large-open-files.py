@@ -15,20 +15,12 @@ import os
 import sys
 import time
 
-from harness import IS_CONTROL, MIB, Cluster, format_set, log, require, run_command, run_test
-from harness.queues import create_queues, set_queue_rates
+from harness import IS_CONTROL, MIB, Cluster, log, require, run_command, run_test
+from harness.queues import create_shared_queue, set_queue_rates
 
 SESSION_COUNT, CALL_COUNT, WRITE_SIZE = 40, 240, 2000
 BURST_SECONDS = 56
 UNLINKED_FILE_SIZE = 7 if "--small" in sys.argv else 2 * MIB
-
-
-def create_shared_queue(servers):
-    """Clients reach no follower sooner than the leader, so it does not hand over."""
-    create_queues(servers)
-    ports = format_set(server.port for server in servers)
-    rule = f"tcp dport {ports} meta skgid != {ports} meta length > 70 meta priority set 1:1"
-    run_command("nft", "-f", "-", input=f"add rule inet queues output {rule}\n")
 
 
 def check_promise():

@@ -1,4 +1,4 @@
-"""An overload frees no open unlinked file of a live client.
+"""An overload frees no open unlinked file and expires no lock of a live client.
 
 Promise: R6: a burst only delays. F4: an open unlinked file "stays usable as long as its client is never out of contact
 for 20 s" (docs/guarantees.md).
@@ -52,7 +52,7 @@ def check_promise():
 
     errors, lost_lock_count = list_errors(unlinked_files), len(list_errors(locked_files))
     log(outcome := f"reads of {len(errors)} open unlinked files give {set(errors)}; {lost_lock_count=}")
-    return bool(errors) and outcome
+    return bool(errors or lost_lock_count) and outcome
 
 
 run_test(check_promise)

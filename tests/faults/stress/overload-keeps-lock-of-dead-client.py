@@ -3,13 +3,14 @@
 Promise: the locks of a dead client last 15 to 19 s (docs/guarantees.md).
 
 Trigger: 20 library sessions hold a lock each, and keep writing through a rate-limited queue of about 1.5 s.
-Another holder is killed meanwhile. With --control, the rate is not limited.
+Another holder is killed meanwhile. With --control, the rate is not limited. With --long-queue, the queue is 6 s long.
 """
-# Properties: seconds=45
+# Properties: seconds=45 variant=long-queue
 import ctypes
 import fcntl
 import multiprocessing
 import os
+import sys
 import threading
 import time
 
@@ -19,7 +20,8 @@ from harness.queues import create_queues, set_queue_rates
 
 SESSION_COUNT = 20
 WRITE_SIZE = 4000
-QUEUE_SECONDS = 1.4
+IS_QUEUE_LONG = "--long-queue" in sys.argv
+QUEUE_SECONDS = 6 if IS_QUEUE_LONG else 1.4
 MAX_QUEUE_SECONDS = 3  # Behind a longer queue, a live holder could not renew in time.
 MAX_LOCK_SECONDS = 19
 
@@ -69,7 +71,8 @@ def check_promise():
     result = library.lock_file(contended_file, fcntl.F_WRLCK, 2000)
     lost_count = sum(library.pread(file, ctypes.create_string_buffer(1), 1, 0) < 0 for file in files)
     log(outcome := f"the lock gave {result}, {lost_count} live clients lost theirs, {max(durations)=:.1f} s")
-    require_timing(result == 0 or lost_count or max(durations) < MAX_QUEUE_SECONDS, "the queue was too long")
+    is_queue_valid = IS_QUEUE_LONG or max(durations) < MAX_QUEUE_SECONDS
+    require_timing(result == 0 or lost_count or is_queue_valid, "the queue was too long")
     return (result != 0 or lost_count > 0) and outcome
 
 
