@@ -18,12 +18,21 @@ class ChunkRewriter {
                                 bool is_writeback);
 
  private:
+  // One project's compactions of retained chunks on a nearly full set. They free nothing until the project's
+  // horizon has reached `last_epoch`.
+  struct RetainedCopies {
+    std::int64_t byte_count = 0;
+    SnapshotEpoch last_epoch = 0;
+  };
+
   Task<> run_compactions();
   Task<Status> compact_chunk(ChunkId chunk_id);
   // Compacts the chunks that a restart, a move or the limit on the number of candidates has left out.
   Task<> run_sweeps();
   Task<> sweep_table(Table table);
   [[nodiscard]] bool is_nearly_full() const;
+  // Removes the expired RetainedCopies, and returns true if `byte_count` more are within their limit.
+  bool can_copy_retained_bytes(std::int64_t byte_count);
 
   // Returns the chunk if it is owned and needs a rewrite in `mode`.
   Task<Result<std::optional<pb::Chunk>>> find_rewritable_chunk(ChunkId chunk_id, RewriteMode mode);
@@ -35,6 +44,7 @@ class ChunkRewriter {
   SpaceGate& space_gate_;
   RecordQueues queues_{context_.loop};  // One for each chunk, and one for all rewrites.
   absl::btree_set<ChunkId> failed_chunk_ids_;
+  absl::btree_map<InodeId, RetainedCopies> retained_copies_;  // By project.
   TaskScope tasks_;
 };
 

@@ -73,16 +73,18 @@ bool has_listed_extent(const SetState& state, const Record& record, const pb::Ch
          });
 }
 
-// Calls `predicate` with the state, the record that has the chunk, and the chunk.
-Result<bool> test_chunk(SetState& state, ChunkId chunk_id, const auto& predicate) {
-  if (state.retentions.empty()) return false;
+// Calls `visitor` with the state, the record that has the chunk, and the chunk. Returns Value() if the set
+// keeps no history.
+template <typename Value>
+Result<Value> visit_chunk(SetState& state, ChunkId chunk_id, const auto& visitor) {
+  if (state.retentions.empty()) return Value();
   const std::string key = make_extent_list_key(chunk_id);
   if (chunk_id.second == 0) {
     SHOAL_ASSIGN(const auto inode, get_record_or_default<pb::Inode>(state.store, key));
-    return predicate(state, inode, inode.first_chunk());
+    return visitor(state, inode, inode.first_chunk());
   }
   SHOAL_ASSIGN(const auto chunk, get_record_or_default<pb::Chunk>(state.store, key));
-  return predicate(state, chunk, chunk);
+  return visitor(state, chunk, chunk);
 }
 
 }  // namespace
@@ -188,13 +190,20 @@ std::size_t estimate_version_size(const SetState& state, std::string_view key, s
 }
 
 Result<bool> has_retained_blob(SetState& state, ChunkId chunk_id) {
-  return test_chunk(state, chunk_id,
-                    [](const auto&... arguments) { return has_retained_extent(arguments...); });
+  return visit_chunk<bool>(state, chunk_id,
+                           [](const auto&... arguments) { return has_retained_extent(arguments...); });
 }
 
 Result<bool> has_blob_in_listed_snapshot(SetState& state, ChunkId chunk_id) {
-  return test_chunk(state, chunk_id,
-                    [](const auto&... arguments) { return has_listed_extent(arguments...); });
+  return visit_chunk<bool>(state, chunk_id,
+                           [](const auto&... arguments) { return has_listed_extent(arguments...); });
+}
+
+Result<InodeId> get_history_project(SetState& state, ChunkId chunk_id) {
+  return visit_chunk<InodeId>(state, chunk_id,
+                              [](const SetState& /*state*/, const auto& record, const pb::Chunk& /*chunk*/) {
+                                return get_record_project(record);
+                              });
 }
 
 bool is_expired_version(const SetState& state, std::string_view index_key, std::string_view value) {

@@ -55,6 +55,8 @@ std::size_t estimate_version_size(const SetState& state, std::string_view key, s
 Result<bool> has_retained_blob(SetState& state, ChunkId chunk_id);
 // The same without the undo window, whose history expires by itself.
 Result<bool> has_blob_in_listed_snapshot(SetState& state, ChunkId chunk_id);
+// Returns the project whose history keeps the chunk's blobs. Requires has_retained_blob.
+Result<InodeId> get_history_project(SetState& state, ChunkId chunk_id);
 
 // True if no epoch that the set permits is in the version with this index record.
 bool is_expired_version(const SetState& state, std::string_view index_key, std::string_view value);
