@@ -15,6 +15,6 @@ The guess that copies took the released space was wrong. Punching holes instead 
 
 **Cost.** A release that the other program wins loses up to 256 KiB on XFS. The ballast has 0.5 to 128 MiB.
 
-**Not changed.** Log segments, packs and the file `local-state` are created without the emergency ballast. On a full XFS they wait until space is freed.
+**Not changed.** Packs and most log segments are created without the emergency ballast. On a full XFS they wait until space is freed, unlike [the files that a start needs](bug-server-cannot-start-on-full-xfs.md).
 
-**Tests.** The script, and its variant `small-files`, which passed 36 of 36 runs. No other test of full disks runs on XFS.
+**Tests.** The script, and its variant `small-files`, which passed 36 of 36 runs.

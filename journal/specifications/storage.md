@@ -54,6 +54,7 @@ free the most for each copied byte. Small blobs count 1/16 more than their size,
 for each byte. Below 3/4 of the reserve, new data waits for these passes.
 
 If another program has filled the disk, a write of the log or the index releases as much of the emergency ballast as it needs, and urgent passes refill it.
+So does the creation of a file without which the server cannot start or continue.
 
 ## Limits
 

@@ -15,10 +15,11 @@ Result<LoadedGeneration> open_generation(Disk& disk, IndexFactory& index_factory
                                          const StorageOptions& options, OpenedSuperblock& superblock,
                                          GenerationId generation_id) {
   SHOAL_ASSIGN(GenerationFiles files, open_generation_files(disk, index_factory, generation_id));
-  return load_generation(std::move(files), superblock.content, options.min_segment_bytes, [&superblock] {
-    superblock.content.set_has_data_loss(true);
-    return save_next_version(superblock);
-  });
+  return load_generation(disk, std::move(files), superblock.content, options.min_segment_bytes,
+                         [&superblock] {
+                           superblock.content.set_has_data_loss(true);
+                           return save_next_version(superblock);
+                         });
 }
 
 // A generation that this replaces is kept until the replica has caught up.

@@ -66,7 +66,7 @@ struct LoadedGeneration {
 // Recovers the log and creates a segment to continue it. If synced entries were lost, `record_data_loss`
 // runs before anything hides that. Fails with kCorruption if the index is unusable or older than
 // `superblock` requires, or if the log is unreadable.
-Result<LoadedGeneration> load_generation(GenerationFiles files, const pb::Superblock& superblock,
+Result<LoadedGeneration> load_generation(Disk& disk, GenerationFiles files, const pb::Superblock& superblock,
                                          std::uint64_t first_segment_bytes,
                                          absl::FunctionRef<Status()> record_data_loss);
 

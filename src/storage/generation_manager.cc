@@ -121,10 +121,10 @@ Task<Status> GenerationManager::commit_generation(std::shared_ptr<GenerationBuil
   SHOAL_CO_ASSIGN(LoadedGeneration loaded,
                   co_await context_.run_on_disk(
                       DiskQueue::kBackground,
-                      [builder, position, superblock = superblock_.content,
+                      [&disk = context_.disk, builder, position, superblock = superblock_.content,
                        size = context_.options.min_segment_bytes]() -> Result<LoadedGeneration> {
                         SHOAL_TRY(builder->finish(position));
-                        return load_generation(builder->get_files(), superblock, size,
+                        return load_generation(disk, builder->get_files(), superblock, size,
                                                []() -> Status { return ErrorCode::kCorruption; });
                       }));
   // A frame that became durable in the old log after the switch would be acknowledged and then lost.

@@ -15,6 +15,7 @@
 #include "protocol/outcome.h"
 #include "routing/config_discovery.h"
 #include "rpc/message_codec.h"
+#include "storage/space/emergency_ballast.h"
 #include "storage/storage_engine.h"
 
 namespace shoal {
@@ -217,7 +218,8 @@ class RunningConfigServer final : public ConfigServer {
     pb::LocalState state;
     state.mutable_config_addresses()->Assign(former_addresses_.begin(), former_addresses_.end());
     return run_disk_job(transport_.get_loop(), disk_, DiskQueue::kBackground, [&disk = disk_, state] {
-      return write_record_file(disk, kLocalStatePath, kLocalStateFormatVersion, state);
+      return storage::run_with_emergency_space(
+          disk, [&] { return write_record_file(disk, kLocalStatePath, kLocalStateFormatVersion, state); });
     });
   }
 

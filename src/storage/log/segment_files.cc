@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "storage/aligned_buffer.h"
+#include "storage/space/emergency_ballast.h"
 
 namespace shoal::storage {
 namespace {
@@ -173,8 +174,10 @@ Result<PackAppend> SegmentFiles::append_to_pack(SegmentPosition end, std::span<c
 }
 
 Status SegmentFiles::mark_damaged() {
-  SHOAL_TRY(disk_.open_file(get_marker_path(), {.create = true}));
-  return disk_.sync_directory(kSegmentDirectory);
+  return run_with_emergency_space(disk_, [this]() -> Status {
+    SHOAL_TRY(disk_.open_file(get_marker_path(), {.create = true}));
+    return disk_.sync_directory(kSegmentDirectory);
+  });
 }
 
 Status SegmentFiles::remove_damage_marker() { return ignore_missing(disk_.remove_file(get_marker_path())); }

@@ -3,11 +3,6 @@
 #include <absl/functional/function_ref.h>
 #include <fcntl.h>
 
-#include <algorithm>
-#include <optional>
-#include <thread>
-
-#include "base/common/units.h"
 #include "base/runtime/local_file.h"
 #include "storage/space/emergency_ballast.h"
 
@@ -16,21 +11,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Another program can take the space of one release before the write does, so releases are small.
-constexpr std::size_t kStepBytes = 16 * kKiB;
-constexpr std::size_t kMaxStepBytes = 128 * kKiB;
-// That program would also take a release that follows at once.
-constexpr Duration kReleaseRetryDelay = 25ms;
-
 std::uint64_t measure_free_bytes(const fs::path& path) {
   std::error_code error;
   const fs::space_info space = fs::space(path, error);
   return error ? 0 : space.available;
 }
 
-// Like write_with_emergency_space, for the database file at `path`.
-// XFS reserves far more space for a call than the call takes, such as 176 KiB to create a file. So the free
-// space is doubled while no other program takes it, and the surplus returns to the ballast.
+// Like run_with_emergency_space, for the database file at `path`.
 rocksdb::IOStatus write_database_file(const fs::path& path, absl::FunctionRef<rocksdb::IOStatus()> write) {
   rocksdb::IOStatus status = write();
   if (!status.IsNoSpace()) return status;
@@ -38,21 +25,12 @@ rocksdb::IOStatus write_database_file(const fs::path& path, absl::FunctionRef<ro
   FileDescriptor descriptor(::open(ballast_path.c_str(), O_WRONLY | O_CLOEXEC));
   if (!descriptor) return status;
   LocalFile ballast(std::move(descriptor), ballast_path);
-  std::uint64_t released_bytes = 0;
-  std::optional<std::uint64_t> previous_free_bytes;
-  while (status.IsNoSpace()) {
-    std::uint64_t free_bytes = measure_free_bytes(ballast_path);
-    if (previous_free_bytes >= free_bytes) {
-      std::this_thread::sleep_for(kReleaseRetryDelay);
-      free_bytes = measure_free_bytes(ballast_path);
-    }
-    previous_free_bytes = free_bytes;
-    const std::uint64_t step_bytes = std::clamp<std::uint64_t>(free_bytes, kStepBytes, kMaxStepBytes);
-    if (!release_emergency_space(ballast, step_bytes)) break;
-    released_bytes += step_bytes;
-    status = write();
-  }
-  restore_emergency_space(ballast, released_bytes);
+  retry_with_ballast(
+      ballast, [&] { return measure_free_bytes(ballast_path); },
+      [&] {
+        status = write();
+        return !status.IsNoSpace();
+      });
   return status;
 }
 
@@ -82,9 +60,10 @@ class BallastWritableFile final : public rocksdb::FSWritableFileOwnerWrapper {
   rocksdb::IOStatus append_in_steps(std::string_view content, const rocksdb::IOOptions& options,
                                     rocksdb::IODebugContext* debug) {
     rocksdb::IOStatus status;
-    for (std::size_t offset = 0; offset < content.size() && status.ok(); offset += kStepBytes) {
+    for (std::size_t offset = 0; offset < content.size() && status.ok(); offset += kMinReleaseBytes) {
       status = write_database_file(path_, [&] {
-        return target()->PositionedAppend(content.substr(offset, kStepBytes), size_ + offset, options, debug);
+        return target()->PositionedAppend(content.substr(offset, kMinReleaseBytes), size_ + offset, options,
+                                          debug);
       });
     }
     return status;
@@ -107,6 +86,18 @@ class BallastFileSystem final : public rocksdb::FileSystemWrapper {
         write_database_file(path, [&] { return target()->NewWritableFile(path, options, file, debug); });
     if (status.ok()) *file = std::make_unique<BallastWritableFile>(std::move(*file), path);
     return status;
+  }
+
+  // A server that replaces a damaged index creates the directory and the lock file of a new one at its start.
+  rocksdb::IOStatus CreateDirIfMissing(const std::string& path, const rocksdb::IOOptions& options,
+                                       rocksdb::IODebugContext* debug) override {
+    return write_database_file(fs::path(path) / ".",
+                               [&] { return target()->CreateDirIfMissing(path, options, debug); });
+  }
+
+  rocksdb::IOStatus LockFile(const std::string& path, const rocksdb::IOOptions& options,
+                             rocksdb::FileLock** lock, rocksdb::IODebugContext* debug) override {
+    return write_database_file(path, [&] { return target()->LockFile(path, options, lock, debug); });
   }
 
   // RocksDB resumes after a full disk, and compactions start, only if this reports enough space.

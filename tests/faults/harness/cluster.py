@@ -124,9 +124,9 @@ class Cluster(Volume):
         write_settings(self.admin_config, settings)
         self.write_credential_config("client")
 
-    def create_disk(self, name, size_mib, parent=TEST_DIRECTORY):
+    def create_disk(self, name, size_mib, parent=TEST_DIRECTORY, file_system="ext4"):
         """Gives the future node `name` a file system of its own."""
-        self.disks[name] = create_disk(f"{parent}/disk-{name}", size_mib)
+        self.disks[name] = create_disk(f"{parent}/disk-{name}", size_mib, file_system)
 
     def get_free_mib(self, name):
         status = os.statvfs(self.disks[name])

@@ -57,11 +57,12 @@ def make_user_directory(parent=TEST_DIRECTORY):
     return path
 
 
-def create_disk(path, size_mib):
-    """Mounts a new ext4 file system at `path`, from the image `path`.img."""
+def create_disk(path, size_mib, file_system="ext4"):
+    """Mounts a new ext4 or xfs `file_system` at `path`, from the image `path`.img."""
     os.makedirs(path)
     run_command("truncate", "-s", f"{size_mib}M", path + ".img")
-    run_command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", path + ".img")
+    options = ["-m", "0", "-b", "4096"] if file_system == "ext4" else []
+    run_command(f"mkfs.{file_system}", "-q", *options, path + ".img")
     run_command("mount", "-o", "loop", path + ".img", path)
     return path
 

@@ -8,8 +8,7 @@ import os
 import sys
 import time
 
-from harness import IS_CONTROL, MIB, TEST_DIRECTORY, Cluster, fill_disk, log, publish_files, run_command, run_test
-from harness import wait_until
+from harness import IS_CONTROL, MIB, Cluster, fill_disk, log, publish_files, run_test, wait_until
 
 HAS_SMALL_FILES = "--small-files" in sys.argv
 FILE_COUNT, FILE_SIZE = (1500, 24 * 1024) if HAS_SMALL_FILES else (40, MIB)
@@ -18,21 +17,10 @@ PATHS = [f"/file{index}" for index in range(FILE_COUNT)]
 TRUNCATED_PATHS = PATHS[::3] + PATHS[1::3] if HAS_SMALL_FILES else PATHS
 
 
-def create_xfs_disk(path):
-    os.makedirs(path)
-    run_command("truncate", "-s", f"{DISK_MIB}M", path + ".img")
-    run_command("mkfs.xfs", "-q", path + ".img")
-    run_command("mount", "-o", "loop", path + ".img", path)
-    return path
-
-
 def check_promise():
     cluster = Cluster("15s", capacity=None)
     for name in ("s1", "s2", "s3"):
-        if IS_CONTROL:
-            cluster.create_disk(name, DISK_MIB)
-        else:
-            cluster.disks[name] = create_xfs_disk(f"{TEST_DIRECTORY}/disk-{name}")
+        cluster.create_disk(name, DISK_MIB, file_system="ext4" if IS_CONTROL else "xfs")
     cluster.create_volume(3)
     client = cluster.connect_client()
     publish_files(client, PATHS, FILE_SIZE)
