@@ -11,4 +11,4 @@ Found by the model that first tried the S3 gateway: an overwrite whose client wa
 **Tests.** The script waited for the partial upload on the volume, where it no longer appears. It now accepts one in nginx's buffer too, and still fails with the former recipe.
 `s3-loses-upload` streams its last upload directly to rclone, so that the leader still dies while the file is written.
 
-**Still open.** An upload is visible while rclone copies it, and [a failure of that copy](bug-refused-s3-upload-deletes-protected-file.md) destroys the earlier object.
+**Still open.** [A failure inside rclone](bug-refused-s3-upload-deletes-protected-file.md) destroys the earlier object.

@@ -17,3 +17,5 @@ time unconditionally, so no option of the server helps.
 Serving reads from the second process alone was rejected, because it would hide all user metadata.
 
 **Costs.** Times have whole seconds, as they had after a restart of the gateway. `Last-Modified` of an upload with `X-Amz-Meta-Mtime` is that time, not the upload's.
+
+**Later.** [The next recipe](bug-s3-gateway-passes-every-request.md) lists only through the second process, and serves downloads from nginx.

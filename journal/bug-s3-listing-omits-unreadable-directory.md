@@ -23,3 +23,5 @@ reads only the headers. One private directory fails every recursive listing that
 
 **Still open.** rclone makes its system calls without the C library, so the first process cannot preload it. If the mount dies after the check and during that process's
 last directory, it omits the remaining names (from reading). No test forces that moment.
+
+**Later.** [The next recipe](bug-s3-gateway-passes-every-request.md) lists only through the second process, and serves downloads from nginx.

@@ -10,7 +10,7 @@ Sequencers and laptops cannot mount the volume, and no Prometheus had ever evalu
 |---|---|---|
 | Gateways | Samba and rclone on a mount. The tests read their configurations from the manual | Protocol servers of our own |
 | Installation for tests | Extract the packages of Samba and Prometheus into the build directory | Installing them, which starts services on a developer's host |
-| rclone | From conda-forge, and not in CI | Debian's builds, which have no `serve s3` up to 1.75.2 |
+| rclone | From conda-forge | Debian's builds, which have no `serve s3` up to 1.75.2 |
 
 ## What the trials showed
 

@@ -2,7 +2,7 @@
 # Tests the documented configurations of Samba, rclone and nginx, and the alert rules with Prometheus.
 # Usage: scripts/check-integrations.sh [CHECK...]. The checks are samba, s3 and alerts, and the default is all.
 # It extracts those programs into build/integrations, because their Debian packages would start system services.
-# Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
+# Build first. Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
@@ -20,35 +20,39 @@ extract_package() {
 }
 
 (($# > 0)) || set -- samba s3 alerts
-install_packages build run faults integrations
-build_targets shoal
+install_packages run faults integrations
 rm -rf "$PREFIX"
 mkdir -p "$PREFIX/lists/partial" "$PREFIX/cache"
 export PATH=$PREFIX/usr/sbin:$PREFIX/usr/bin:$PREFIX/rclone/bin:$PATH
 
+test_names=()
 for check; do
   case $check in
     samba)
-      test_names=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies)
+      test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies)
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
-      test_names=(s3-loses-upload s3-listing-omits-keys-during-outage s3-gateway-hides-change-of-mount
-        s3-gateway-reports-time-of-upload s3-listing-omits-unreadable-directory
-        s3-listing-omits-unreadable-directory.unsearchable
-        refused-s3-upload-deletes-protected-file interrupted-s3-upload-deletes-object)
-      micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge 'rclone>=1.73'
+      test_names+=(s3-listing-omits-keys-during-outage s3-loses-upload s3-request-is-misinterpreted
+        concurrent-s3-uploads-destroy-object interrupted-s3-upload-deletes-object refused-s3-upload-deletes-protected-file
+        s3-upload-{changes-other-key{,.marker},overwrites-symlink-target,with-wrong-checksum-deletes-object}
+        s3-listing-{is-empty-after-rmdir,is-unsorted,never-ends{,.complete},omits-unreadable-directory{,.unsearchable}}
+        s3-gateway-{denies-keys-after-mount-dies,hides-change-of-mount,reports-{checksum,time}-of-upload}
+        s3-delete-{of-private-key-succeeds,removes-parent-directories}
+        s3-download-mixes-renamed-versions s3-rename-of-large-object-fails)
+      micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge rclone=1.73
       install_packages s3-gateway
       extract_package nginx
       ;;
     alerts)
-      test_names=(alerts-miss-faults unavailable-volume-activates-no-alert unavailable-volume-activates-no-alert.recovery)
+      test_names+=(alerts-miss-faults unavailable-volume-activates-no-alert unavailable-volume-activates-no-alert.recovery)
       extract_package prometheus
       ;;
     *) exit_with_error "unknown check: $check. Expected samba, s3 or alerts" ;;
   esac
-  for test_name in "${test_names[@]}"; do
-    echo "Running $test_name"
-    "$REPOSITORY_ROOT/tests/faults/run.py" "integrations/$test_name"
-  done
 done
+
+# Prints a test's output in one piece.
+# shellcheck disable=SC2016
+run_test='output=$("$0" "integrations/$1" 2>&1); status=$?; printf "%s\n" "Running $1" "$output"; exit "$status"'
+printf '%s\n' "${test_names[@]}" | xargs --max-procs=4 --max-args=1 sh -c "$run_test" "$REPOSITORY_ROOT/tests/faults/run.py"

@@ -26,8 +26,6 @@ LARGE_CONTENT = make_content("large", 48 * MIB + 1)
 UPLOAD_PATH, DOWNLOAD_PATH = TEST_DIRECTORY + "/upload", TEST_DIRECTORY + "/download"
 RCLONE, RCLONE_CONFIG_PATH = TEST_DIRECTORY + "/rclone", TEST_DIRECTORY + "/rclone.conf"
 NGINX_DIRECTORY = "/var/lib/nginx"
-# The environment could name a proxy or other credentials, and a retry would hide a failure.
-S3_CLIENT_COMMAND = ["env", "-i", RCLONE, "--config", RCLONE_CONFIG_PATH, "--retries=1", "--low-level-retries=1"]
 SMB_CLIENT_COMMAND = ["smbclient", "//gateway/runs", "--user=ann%password", "--timeout=120", "--command"]
 
 
@@ -35,6 +33,11 @@ def read_documented_block(first_line_prefix):
     page = (pathlib.Path(__file__).parents[3] / "docs/gateways.md").read_text()
     page = page.replace("/usr/local/lib", TEST_DIRECTORY)
     return re.search(f"```\\w+\n({re.escape(first_line_prefix)}.*?)```", page, re.DOTALL)[1]
+
+
+# The environment could name a proxy or other credentials, and a retry would hide a failure.
+S3_CLIENT_COMMAND = ["env", "-i", read_documented_block("export RCLONE_DISABLE").split()[1], RCLONE]
+S3_CLIENT_COMMAND += ["--config", RCLONE_CONFIG_PATH, "--retries=1", "--low-level-retries=1"]
 
 
 def append_to_system_file(path, line):
@@ -55,6 +58,7 @@ def prepare_host(directory, served_path):
     write_file(TEST_DIRECTORY + "/check_listing.c", read_documented_block("#define _GNU_SOURCE").encode())
     run_command("sh", "-c", read_documented_block("cc "), cwd=TEST_DIRECTORY)
     append_to_system_file("/etc/passwd", f"ann:x:{USER_ID}:{USER_ID}::/nonexistent:/bin/false")
+    append_to_system_file("/etc/group", f"ann:x:{USER_ID}:")
     append_to_system_file("/etc/hosts", "127.0.0.1 gateway " + socket.gethostname())
     run_command("mount", "-t", "tmpfs", "tmpfs", "/mnt")
     run_command("mount", "--mkdir", "--bind", directory, served_path)
@@ -84,23 +88,44 @@ def start_samba(share_directory):
 def start_nginx():
     """Gives nginx a file system of its own at NGINX_DIRECTORY, where it buffers uploads."""
     require(shutil.which("nginx"), "nginx is not in PATH")
-    for path in os.path.dirname(NGINX_DIRECTORY), NGINX_DIRECTORY:
+    for path in os.path.dirname(NGINX_DIRECTORY), NGINX_DIRECTORY, "/var/log", "/var/log/nginx", "/run":
         run_command("mount", "--mkdir", "-t", "tmpfs", "-o", "mode=755", "tmpfs", path)
-    config = "daemon off; pid nginx.pid; events {} http { access_log off; " + read_documented_block("map ") + "}"
+    # prepare_host binds only the buckets.
+    run_command("sh", "-ec", read_documented_block("mount -o remount").replace("/mnt/shoal", "/mnt/shoal/buckets"))
+    config = "daemon off; " + read_documented_block("user ann;").replace("worker_processes auto", "worker_processes 2")
     write_file(config_path := NGINX_DIRECTORY + "/nginx.conf", config.encode())
     start_server(["nginx", "-e", "stderr", "-p", NGINX_DIRECTORY, "-c", config_path], 9000)
 
 
-def start_s3_gateway(bucket_parent):
+def start_s3_gateway(bucket_parent, **rclone_variables):
     # The user may lack access to the build directory.
     shutil.copy(require(shutil.which("rclone"), "rclone is not in PATH"), RCLONE)
     prepare_host(bucket_parent, "/mnt/shoal/buckets")
+    run_command("mount", "--mkdir", "-t", "tmpfs", "tmpfs", cache_directory := TEST_DIRECTORY + "/rclone-cache")
     write_file(RCLONE_CONFIG_PATH, read_documented_block("[shoal]").encode())
     command = ["sh", "-c", read_documented_block("export RCLONE_AUTH_KEY")]
-    environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent")
-    start_server(command, 9001, user=USER_ID, group=USER_ID, env=environment)
+    environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent", TMPDIR=cache_directory)
+    start_server(command, 9001, user=USER_ID, group=USER_ID, env=environment | rclone_variables)
     wait_for_port(9002)
     start_nginx()
+
+
+def serve_empty_bucket():
+    """Starts a cluster and an S3 gateway with the bucket `runs`, and returns its path on a second mount."""
+    cluster = LocalCluster(3)
+    gateway_mount, bucket = mount_gateway_volume(cluster), cluster.mount_volume() + "/buckets/runs"
+    os.makedirs(bucket)
+    os.chown(bucket, USER_ID, USER_ID)
+    start_s3_gateway(gateway_mount + "/buckets")
+    return bucket
+
+
+def send_s3_request(key, *options, payload_hash="UNSIGNED-PAYLOAD"):
+    """Returns (HTTP status, body) of one signed request to the bucket `runs`. The status is 0 if curl fails."""
+    command = ["env", "-i", "curl", "-s", "--path-as-is", "-w", "%{http_code}", "--aws-sigv4", "aws:amz:us-east-1:s3"]
+    command += ["-u", "ACCESS_KEY:SECRET_KEY", "-H", "x-amz-content-sha256: " + payload_hash, *options]
+    result = subprocess.run([*command, "http://127.0.0.1:9000/runs/" + key], stdout=subprocess.PIPE, timeout=120)
+    return 0 if result.returncode else int(result.stdout[-3:]), result.stdout[:-3]
 
 
 def run_s3_client(*arguments, check=True):
@@ -134,12 +159,20 @@ class Gateway:
                 self.problems.append(f"after {step}, {view} has wrong names or content: sizes={sizes}")
 
     def start_partial_upload(self, name):
-        """Returns a client that waits for the second half of LARGE_CONTENT, once the volume has part of the first."""
+        """Pauses an upload of LARGE_CONTENT once the volume has part of it.
+
+        Returns the name of the incomplete file, and a function that completes the upload and returns its exit code.
+        """
         client = subprocess.Popen(self.make_stream_command(name, len(LARGE_CONTENT)), stdin=subprocess.PIPE)
         client.stdin.write(LARGE_CONTENT[: len(LARGE_CONTENT) // 2])
         path = pathlib.Path(self.observed_directory, name)
         require_within(lambda: path.exists() and path.stat().st_size >= MIB, 120, "the partial upload is visible")
-        return client
+
+        def complete_upload():
+            client.communicate(LARGE_CONTENT[len(LARGE_CONTENT) // 2 :])
+            return client.returncode
+
+        return name, complete_upload
 
     def check_operations(self):
         for content in b"first content", b"shorter":
@@ -155,13 +188,12 @@ class Gateway:
         os.unlink(self.observed_directory + "/other")
         self.expect_files("the removals", {})
 
-        client = self.start_partial_upload("large")
-        set_id = self.cluster.locate_path(self.directory + "/large")["inode"]["set_id"]
+        partial_name, complete_upload = self.start_partial_upload("large")
+        set_id = self.cluster.locate_path(f"{self.directory}/{partial_name}")["inode"]["set_id"]
         leader = require(self.cluster.get_leader(set_id), f"set_id={set_id} has no leader")
         os.kill(self.cluster.get_pid(leader), signal.SIGKILL)
-        client.communicate(LARGE_CONTENT[len(LARGE_CONTENT) // 2 :])
-        if client.returncode != 0:
-            self.problems.append(f"the upload during the failover exited with {client.returncode}")
+        if (exit_code := complete_upload()) != 0:
+            self.problems.append(f"the upload during the failover exited with {exit_code}")
         self.expect_files("the failover", {"large": LARGE_CONTENT})
         if (owner_id := os.stat(self.observed_directory + "/large").st_uid) != USER_ID:
             self.problems.append(f"the uploaded file has uid={owner_id}")

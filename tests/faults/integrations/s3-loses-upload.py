@@ -1,7 +1,13 @@
 """`rclone serve s3` as in docs/gateways.md agrees with a second mount, also after a leader's death."""
-# Properties: seconds=10
-from gateway import S3_CLIENT_COMMAND, Gateway, run_s3_client, start_s3_gateway
-from harness import run_test
+# Properties: seconds=40
+import os
+import pathlib
+import re
+import signal
+import subprocess
+
+from gateway import LARGE_CONTENT, S3_CLIENT_COMMAND, UPLOAD_PATH, Gateway, run_s3_client, start_s3_gateway
+from harness import MIB, require, require_within, run_command, run_test, write_file
 
 BUCKET = "shoal:runs/"
 
@@ -9,7 +15,7 @@ BUCKET = "shoal:runs/"
 class S3Gateway(Gateway):
     def __init__(self):
         super().__init__("/buckets/runs")
-        start_s3_gateway(self.gateway_mount + "/buckets")
+        start_s3_gateway(self.gateway_mount + "/buckets", RCLONE_BWLIMIT="2M")
 
     def list_names(self):
         return run_s3_client("lsf", BUCKET).stdout.split()
@@ -26,9 +32,22 @@ class S3Gateway(Gateway):
     def delete_file(self, name):
         run_s3_client("deletefile", BUCKET + name)
 
-    def make_stream_command(self, name, size):
-        # Bypasses nginx, so that the leader dies while rclone writes the file.
-        return [*S3_CLIENT_COMMAND, "--s3-endpoint=http://127.0.0.1:9001", "rcat", f"--size={size}", BUCKET + name]
+    def start_partial_upload(self, name):
+        """rclone writes to the volume only once it has the whole body, so this stops rclone during that copy."""
+        rclone_pid = int(re.search(r"pid=(\d+)", run_command("ss", "-Hltnp", "sport = 9001").stdout)[1])
+        write_file(UPLOAD_PATH, LARGE_CONTENT)
+        client = subprocess.Popen([*S3_CLIENT_COMMAND, "copyto", UPLOAD_PATH, BUCKET + name])
+        directory = pathlib.Path(self.observed_directory)
+        find_partial_files = lambda: [path for path in directory.glob("*.partial") if path.stat().st_size >= MIB]
+        [path] = require_within(find_partial_files, 120, "the partial upload is visible")
+        os.kill(rclone_pid, signal.SIGSTOP)
+        require(path.stat().st_size < len(LARGE_CONTENT), "the copy ended before rclone stopped")
+
+        def complete_upload():
+            os.kill(rclone_pid, signal.SIGCONT)
+            return client.wait()
+
+        return path.name, complete_upload
 
 
 run_test(lambda: S3Gateway().check_operations())
