@@ -9,3 +9,10 @@ Found by a model that tested the operator's tools independently. The copy of a m
 **Cost.** The copy still reads the holes, and turns written blocks of zeros into holes.
 
 **Test.** `copy-fills-holes-of-mapped-file`.
+
+## Snapshots
+
+A model that tested file data independently found the same in `shoal cp --snapshot`: 1 MiB instead of 4 KiB, for a file that was mapped at the snapshot.
+The snapshot's inode had kept `has_writable_pages`. A snapshot has no unsaved stores, so its reader now clears that flag, which also corrects `st_blocks` and `SEEK_HOLE` in its mount.
+
+**Test.** `snapshot-copy-fills-holes-of-mapped-file`.

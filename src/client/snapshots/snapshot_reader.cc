@@ -18,6 +18,8 @@ constexpr std::size_t kMaxConcurrentPageCount = 8;
 constexpr std::uint64_t kMaxEmptyChunkCount = 4096;
 
 SnapshotInode import_inode(pb::Inode& record) {
+  // A snapshot has no unsaved stores of a mapping, so its holes are known.
+  record.mutable_attributes()->clear_has_writable_pages();
   SnapshotInode inode{.attributes = to_attributes(record.attributes()),
                       .symlink_target = record.symlink_target(),
                       .stripes = std::move(*record.mutable_attributes()->mutable_stripes()),
