@@ -10,7 +10,7 @@ Found by a model that tested the recovery's fixes independently, with the progra
 Both steps run for every suspect file, since an inode does not show which release has marked it. Inferring that from `failed_write_bounds` was rejected:
 an unfinished write of the whole file gives an old mark the same bounds. The repair reads the map before it changes it, or an acceptance would fail on a full set.
 
-**Costs.** An acceptance makes one request for each MiB of the file, up to 65,536. A forced recovery always scans the chunks once more, and reads one range of the map for each extent after a hole.
+**Costs.** An acceptance makes one request for each MiB of the file, up to 65,536. A forced recovery always scans the chunks once more, and reads one range of the map for each extent after a hole. It [reads the chunks](bug-forced-repair-fills-holes.md) that disagree with the map.
 
 **What stays.** Nothing records that 0.4.0 has accepted a file, so only `fsck --repair --force` repairs its holes, and that recovery can mark it once more.
 

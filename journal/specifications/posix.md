@@ -162,7 +162,8 @@ Written zeros are data. These blocks also read as zeros and count as data:
 
 - The blocks of a write that failed, or whose client died during it.
 - The part of a hole that a stalled write or truncation of the same file overlapped in time.
-- The holes between more than 1,024 data ranges, if a truncation or one write across them was abandoned.
+- The holes between more than 1,024 data ranges, if one write across them was abandoned.
+- Holes under 16 KiB in a MiB of over 128 writes, if a recovery or `fsck --accept` could not read that MiB.
 - The holes of a file from before release 0.3.0, within each MiB that was written or reserved. This affects `lseek` only once the
   file's content or size has changed. Until then `lseek` sends a request for each such MiB that it passes.
 

@@ -1,6 +1,8 @@
 #include "tools/fsck/block_map_repair.h"
 
+#include "protocol/nonzero_blocks.h"
 #include "protocol/stripes.h"
+#include "routing/chunk_content.h"
 #include "state/namespace/keys.h"
 #include "tools/fsck/record_decoder.h"
 #include "tools/fsck/volume_reader.h"
@@ -37,24 +39,55 @@ Task<Result<bool>> is_mapped(Router& router, const pb::Attributes& attributes, s
   co_return blocks && blocks->begin <= begin / kFileBlockSize;
 }
 
+// `offsets` and the result are relative to the chunk. Returns the intervals that the map does not wholly
+// include.
+Task<Result<IntervalSet>> find_unmapped_intervals(Router& router, const pb::Attributes& attributes,
+                                                  ChunkIndex index, const IntervalSet& offsets) {
+  const std::uint64_t start = get_chunk_start(index);
+  IntervalSet unmapped;
+  for (const Interval& range : offsets.get_intervals()) {
+    SHOAL_CO_ASSIGN(const bool has_blocks,
+                    co_await is_mapped(router, attributes, start + range.begin, start + range.end));
+    if (!has_blocks) unmapped.add(range);
+  }
+  co_return unmapped;
+}
+
+// Returns `offsets` without the blocks of zeros. Unreadable content counts as data: it must neither become a
+// hole nor stop a recovery.
+Task<IntervalSet> exclude_zero_blocks(Router& router, InodeId inode_id, ChunkIndex index,
+                                      const IntervalSet& offsets) {
+  if (offsets.empty()) co_return offsets;
+  const Interval range{0, offsets.get_intervals().back().end};
+  pb::SetRequest request;
+  pb::ReadChunk& read = *request.mutable_read_chunk();
+  read.set_inode_id(inode_id);
+  read.set_chunk_index(index);
+  read.set_length(range.end);
+  const SetReply reply = co_await router.call_slot(get_chunk_slot(inode_id, index), std::move(request));
+  if (!reply.get_status()) co_return offsets;
+  co_return offsets.intersect(find_nonzero_blocks(assemble_chunk_content(reply, range).view()));
+}
+
 Task<Status> map_extents(Session& session, const pb::Attributes& attributes, ChunkIndex index,
                          const pb::Chunk& chunk) {
   const std::uint64_t start = get_chunk_start(index);
-  const std::uint32_t visible_length = get_visible_length(attributes.stripes(), index, chunk.data_epoch());
+  if (start >= attributes.size()) co_return {};
+  const auto visible_length = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      get_visible_length(attributes.stripes(), index, chunk.data_epoch()), attributes.size() - start));
   IntervalSet offsets;
   for (const pb::Extent& extent : chunk.extents())
     offsets.add({extent.offset(), std::min(extent.offset() + extent.length(), visible_length)});
+  // The first comparison with the map avoids reading most chunks of undamaged files.
+  SHOAL_CO_ASSIGN(offsets, co_await find_unmapped_intervals(session.router, attributes, index, offsets));
+  offsets = co_await exclude_zero_blocks(session.router, attributes.inode_id(), index, offsets);
+  SHOAL_CO_ASSIGN(offsets, co_await find_unmapped_intervals(session.router, attributes, index, offsets));
   for (const Interval& range : offsets.get_intervals()) {
-    const std::uint64_t end = std::min(start + range.end, attributes.size());
-    if (start + range.begin >= end) continue;
-    SHOAL_CO_ASSIGN(const bool has_blocks,
-                    co_await is_mapped(session.router, attributes, start + range.begin, end));
-    if (has_blocks) continue;
     pb::SetRequest request;
     pb::ReserveChunks& reservation = *request.mutable_reserve_chunks();
     reservation.set_inode_id(attributes.inode_id());
     reservation.mutable_written_range()->set_begin(start + range.begin);
-    reservation.mutable_written_range()->set_end(end);
+    reservation.mutable_written_range()->set_end(start + range.end);
     const SetReply reply =
         co_await session.call_mutation(get_slot(attributes.inode_id()), std::move(request));
     SHOAL_CO_TRY(reply.get_status());

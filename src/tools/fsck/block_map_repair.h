@@ -5,7 +5,7 @@
 
 namespace shoal::fsck {
 
-// Adds every extent of one file to its block map, with one request for each slot that may have a chunk.
+// Adds every block with a nonzero byte to one file's block map. Scans each slot that may have a chunk.
 Task<Status> repair_block_map(Session& session, const pb::Attributes& attributes);
 
 // Does that for each suspect file, or for all files. Scans all chunks of the fenced volume.

@@ -9,6 +9,7 @@
 #include "base/runtime/async.h"
 #include "posix/directory_path.h"
 #include "posix/permissions.h"
+#include "protocol/nonzero_blocks.h"
 #include "tools/tree/interleaved_pages.h"
 #include "tools/tree/volume_endpoints.h"
 
@@ -16,17 +17,6 @@ namespace shoal::tree {
 namespace {
 
 constexpr std::size_t kReadAheadChunkCount = 8;
-
-// A defragmentation fills small holes with zeros, and only the block map, which has no versions, keeps them.
-IntervalSet find_nonzero_ranges(const SnapshotChunk& chunk) {
-  const std::string_view content = chunk.content.view();
-  IntervalSet blocks;
-  for (std::uint32_t offset = 0; offset < content.size(); offset += kFileBlockSize) {
-    if (content.substr(offset, kFileBlockSize).find_first_not_of('\0') != std::string_view::npos)
-      blocks.add({offset, static_cast<std::uint32_t>(offset + kFileBlockSize)});
-  }
-  return blocks.intersect(chunk.data_ranges);
-}
 
 class SnapshotExtentReader final : public ExtentReader {
  public:
@@ -59,8 +49,10 @@ class SnapshotExtentReader final : public ExtentReader {
     for (const Result<SnapshotChunk>& chunk :
          co_await await_all(reader_.get_router().get_loop(), std::move(reads))) {
       SHOAL_CO_TRY(chunk);
-      const IntervalSet ranges =
-          file_.attributes.hole_size == 0 ? chunk->data_ranges : find_nonzero_ranges(*chunk);
+      IntervalSet ranges = chunk->data_ranges;
+      // Only the block map, which has no versions, tells small holes from written zeros.
+      if (file_.attributes.hole_size != 0)
+        ranges = ranges.intersect(find_nonzero_blocks(chunk->content.view()));
       for (const Interval& range : ranges.get_intervals()) {
         extents_.push_back({get_chunk_start(next_index_) + range.begin,
                             chunk->content.slice(range.begin, range.end - range.begin)});
