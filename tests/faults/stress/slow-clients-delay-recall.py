@@ -34,7 +34,7 @@ def check_promise():
     for index in range(THREAD_COUNT):
         start_thread(publish_repeatedly, next(clients), f"/file-{index}")
     time.sleep(20)
-    descriptor = os.open(mount.path + "/output", os.O_RDWR | os.O_CREAT)
+    descriptor = os.open(mount.path + "/output", (os.O_RDWR if "--mapping" in sys.argv else os.O_WRONLY) | os.O_CREAT)
     os.write(descriptor, b"first\n")
     os.fsync(descriptor)
     if "--mapping" in sys.argv:
