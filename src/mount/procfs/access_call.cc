@@ -53,6 +53,40 @@ bool only_searches_directories(const SystemCall& call, bool skips_empty_statx) {
   }
 }
 
+// The mount id distinguishes two mount namespaces on one directory.
+bool has_same_root(pid_t thread_id) {
+  const struct statx own_root = read_cached_status("/");
+  const struct statx caller_root = read_cached_status(make_thread_file_path(thread_id, "root"));
+  return own_root.stx_mnt_id == caller_root.stx_mnt_id && own_root.stx_ino == caller_root.stx_ino;
+}
+
+FileDescriptor open_start_directory(pid_t thread_id, int directory_descriptor,
+                                    const std::filesystem::path& path) {
+  std::string name = directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
+  if (path.is_absolute()) name = "root";
+  return FileDescriptor(::open(make_thread_file_path(thread_id, name).c_str(), O_PATH | O_CLOEXEC));
+}
+
+FileDescriptor open_path(const FileDescriptor& start, const std::filesystem::path& path, int flags,
+                         std::uint64_t resolve_flags) {
+  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = resolve_flags};
+  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
+  return FileDescriptor(
+      static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
+}
+
+FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
+                           int flags, std::uint64_t resolve_flags = 0) {
+  const FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
+  if (path.empty()) return get_file_id(start.get(), "");
+  if (path.is_absolute()) resolve_flags |= RESOLVE_IN_ROOT;
+  FileDescriptor target = open_path(start, path, flags, resolve_flags);
+  // RESOLVE_IN_ROOT refuses ".." during any rename on the host, so repeating it might never succeed. Without
+  // it, the result differs only for a caller with another root directory.
+  if (target.get() < 0 && errno == EAGAIN) target = open_path(start, path.relative_path(), flags, 0);
+  return get_file_id(target.get(), "");
+}
+
 }  // namespace
 
 std::optional<AccessCall> parse_access_call(const SystemCall& call) {
@@ -86,25 +120,14 @@ std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
   }
 }
 
-FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
-                           int flags, std::uint64_t resolve_flags) {
-  std::string start_name =
-      directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
-  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = resolve_flags};
-  if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
-  if (path.is_absolute()) {
-    start_name = "root";
-    how.resolve |= RESOLVE_IN_ROOT;
-  }
-  const FileDescriptor start(
-      ::open(make_thread_file_path(thread_id, start_name).c_str(), O_PATH | O_CLOEXEC));
+std::optional<FileId> resolve_exact_caller_path(pid_t thread_id, int directory_descriptor,
+                                                const std::filesystem::path& path, int flags) {
+  const FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
   if (path.empty()) return get_file_id(start.get(), "");
-  FileDescriptor target(
-      static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
-  // RESOLVE_IN_ROOT refuses ".." during any rename on the host, so repeating it might never succeed. Without
-  // it, the result differs only for a caller with another root directory.
-  if (target.get() < 0 && errno == EAGAIN)
-    target = FileDescriptor(::openat(start.get(), path.relative_path().c_str(), static_cast<int>(how.flags)));
+  std::uint64_t resolve_flags = RESOLVE_NO_MAGICLINKS;
+  if (!has_same_root(thread_id)) resolve_flags |= path.is_absolute() ? RESOLVE_IN_ROOT : RESOLVE_BENEATH;
+  const FileDescriptor target = open_path(start, path, flags, resolve_flags);
+  if (target.get() < 0 && (errno == EXDEV || errno == ELOOP || errno == EAGAIN)) return std::nullopt;
   return get_file_id(target.get(), "");
 }
 

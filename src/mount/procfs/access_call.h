@@ -19,9 +19,11 @@ struct AccessCall {
 std::optional<AccessCall> parse_access_call(const SystemCall& call);
 // `path_address` is 0 for fstat.
 std::optional<AccessCall> parse_stat_call(const SystemCall& call);
-// These resolve a path as the caller does, and so block. They return zeros on failure.
-FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
-                           int flags, std::uint64_t resolve_flags = 0);
+// Blocks. Resolves `path` as the caller does, and returns zeros if that fails. Returns no value if the path
+// may lead elsewhere for the caller: through a magic link, or through a root directory that is not this one.
+std::optional<FileId> resolve_exact_caller_path(pid_t thread_id, int directory_descriptor,
+                                                const std::filesystem::path& path, int flags);
+// Blocks. Returns zeros on failure. A relative path that reaches the root directory continues in this one.
 FileId find_access_target(pid_t thread_id, const AccessCall& call);
 // Blocks. True if the call's path resolves, and has no symbolic link, no ".." and no final ".".
 bool has_lookup_after_each_search(pid_t thread_id, const AccessCall& call);

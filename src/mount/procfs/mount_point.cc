@@ -49,6 +49,12 @@ FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_p
   return {makedev(status.stx_dev_major, status.stx_dev_minor), decode_inode_number(status.stx_ino)};
 }
 
+struct statx read_cached_status(const std::filesystem::path& file_path) {
+  struct statx status = {};
+  ::statx(AT_FDCWD, file_path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status);
+  return status;
+}
+
 std::map<int, MountRecord> parse_mount_records(std::istream& text) {
   std::map<int, MountRecord> mounts;
   for (std::string line; std::getline(text, line);) {

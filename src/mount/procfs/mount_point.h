@@ -2,6 +2,7 @@
 // identifies it.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -39,6 +40,8 @@ using FileId = std::pair<dev_t, ino_t>;
 
 // Sends no request to the file's file system. Returns a device of 0 on failure.
 FileId get_file_id(int directory_descriptor, const std::filesystem::path& file_path);
+// Sends no request either. Returns the inode number and the mount id, or zeros on failure.
+struct statx read_cached_status(const std::filesystem::path& file_path);
 // `text` is the content of /proc/ID/mountinfo. The keys are mount ids.
 std::map<int, MountRecord> parse_mount_records(std::istream& text);
 // Returns the mounts of this process.

@@ -29,13 +29,6 @@ std::vector<path> expand_pattern(const char* pattern) {
   return paths;
 }
 
-// Sends no request to a file system. Returns zeros on failure.
-struct statx read_cached_status(const path& file_path) {
-  struct statx status = {};
-  ::statx(AT_FDCWD, file_path.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_MNT_ID, &status);
-  return status;
-}
-
 // A thread has its own after unshare(CLONE_FS), and a process has none after its main thread's exit.
 void add_thread_directories(const path& process_path, dev_t device, std::vector<ino_t>& inode_ids) {
   std::error_code error;

@@ -1,0 +1,41 @@
+"""stat of a wide directory must show a completed mkdir in it, whatever path leads there (V8).
+
+Trigger: a container has a subdirectory of the volume at the host's mount point, and follows an absolute symbolic link by a
+relative path. On the host, that link leads to another directory. With --control, the link is relative.
+"""
+# Properties: seconds=15 timeout=120
+import ctypes
+import os
+
+from harness import (IS_CONTROL, Cluster, log, publish_files, require, require_within, run_command,
+                     run_test)
+
+STAT_COUNT, CLONE_NEWNS = 100, 0x20000
+
+
+def check_promise():
+    cluster = Cluster("30s")
+    cluster.create_volume(6)
+    writer = cluster.connect_client(raises_errors=True)
+    for path in "/outputs", "/job", "/job/outputs":
+        writer.mkdir(path, 0o755)
+    publish_files(writer, [f"/job/outputs/file{index}" for index in range(2100)], size=1)
+    require_within(lambda: cluster.locate_path("/job/outputs")["wide_directory"], 30, "the widening")
+    root = cluster.mount_volume()
+    writer.symlink("outputs" if IS_CONTROL else root + "/outputs", "/job/latest")
+    require(ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, "unshare failed")
+    run_command("mount", "--make-rprivate", "/")
+    run_command("mount", "--bind", root + "/job", root)
+    os.chdir(root)
+    lags = []
+    for index in range(STAT_COUNT):
+        writer.mkdir(f"/job/outputs/new{index}", 0o755)
+        status = os.stat("latest")
+        require(status.st_ino == writer.get_inode_number("/job/outputs"), "the path leads to another directory")
+        lags.append(writer.get_times(f"/job/outputs/new{index}")[0] - status.st_mtime_ns)
+    stale_count = sum(lag > 0 for lag in lags)
+    log(description := f"{stale_count} of {STAT_COUNT} mtimes preceded the last mkdir, by up to {max(lags) / 1e6:.0f} ms")
+    return stale_count != 0 and description
+
+
+run_test(check_promise)
