@@ -78,6 +78,19 @@ TEST_F(MountHelperTest, TheMountTableMatchesTheFstabLine) {
   EXPECT_EQ(output, (cluster_.get_path() / "client.toml\n").string());
 }
 
+TEST_F(MountHelperTest, OptionsOfAnotherFstabAreAppliedOrRefused) {
+  const std::string output = run_script(R"(
+    mkdir tables
+    echo "$config $point shoal X-mount.subdir=project 0 0" >tables/shoal.fstab
+    for arguments in "--fstab tables/shoal.fstab" --fstab=tables "-nT tables" -Ttables; do
+      mount $arguments "$point" || echo refused
+    done
+    cat tables/shoal.fstab | mount -T /dev/stdin "$point" || echo refused
+    echo "$config $point shoal suid 0 0" >tables/shoal.fstab
+    mount -a -T tables; print_flags)");
+  EXPECT_EQ(output, "refused\nrefused\nrefused\nrefused\nrefused\nrw,nodev\n");
+}
+
 TEST_F(MountHelperTest, EachOptionIsAppliedOrRefused) {
   create_directory(second_ / "project");
   const std::string output = run_script(R"(
