@@ -7,6 +7,7 @@
 
 #include "base/settings/client_settings.h"
 #include "base/settings/server_list_reloader.h"
+#include "c_api/exit_handler.h"
 #include "c_api/loop_thread.h"
 #include "posix/volume.h"
 #include "rpc/tcp_transport.h"
@@ -82,6 +83,7 @@ struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the
   // A failed client is never freed: its state may be inconsistent, and its stopped threads refer to it.
   struct Deleter {
     void operator()(shoal_client* client) const {
+      shoal::c_api::unregister_client(client);
       if (client->thread.stop_loop()) delete client;
     }
   };

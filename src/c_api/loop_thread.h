@@ -34,6 +34,8 @@ class LoopThread final : private FatalErrorHandler {
 
   // Requires that no run_task call is in progress. Returns false after a fatal error.
   [[nodiscard]] bool stop_loop();
+  // Returns once stop_loop or a fatal error has ended the loop. Thread-safe.
+  void wait_until_stopped() const { thread_.wait_until_stopped(); }
   // Throws ClientFailure after a fatal error, as run_task does.
   void throw_if_failed() const;
   // Fails with kBadHandle in a child of fork, as run_task does.

@@ -1,5 +1,4 @@
 // The exported functions on a client as a whole.
-#include <openssl/crypto.h>
 #include <sys/mman.h>
 
 #include "c_api/call.h"
@@ -13,12 +12,6 @@ constexpr Duration kDisconnectTimeout = 2s;
 // Several times what OpenSSL allocates for the first credential of a process.
 constexpr std::size_t kTlsInitializationBytes = 4 * kMiB;
 
-// OpenSSL's exit handler would free state that the threads of a connected client use. Only the first
-// initialization in a process decides whether it is registered.
-[[gnu::constructor]] void disable_openssl_exit_handler() {
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-}
-
 // OpenSSL builds the process's algorithm tables at their first use, and leaves them incomplete for good if an
 // allocation fails meanwhile.
 void require_tls_initialization_memory() {
@@ -31,12 +24,12 @@ void require_tls_initialization_memory() {
 Task<Status> open_connection(shoal_client& handle, TlsContext tls_context,
                              const std::filesystem::path& settings_path, const ClientSettings& settings,
                              Caller identity, Duration timeout) {
-  auto connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context),
-                                                 settings_path, settings, std::move(identity));
-  connection->client.describe_process();
-  SHOAL_CO_TRY(co_await connection->client.connect(timeout));
-  handle.connection = std::move(connection);
-  co_return {};
+  handle.connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context),
+                                                   settings_path, settings, std::move(identity));
+  handle.connection->client.describe_process();
+  const Status status = co_await handle.connection->client.connect(timeout);
+  if (!status) handle.connection.reset();
+  co_return status;
 }
 
 Task<Status> close_connection(shoal_client& handle) {
@@ -57,6 +50,7 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
     SHOAL_ASSIGN(const Caller identity, get_process_identity(tls_context.get_role()));
     std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);
+    register_client(handle.get());
     SHOAL_TRY(handle->thread.run_task([&] {
       return open_connection(*handle, tls_context, settings_path, settings, identity, timeout_ms * 1ms);
     }));

@@ -1,0 +1,57 @@
+#include "c_api/exit_handler.h"
+
+#include <openssl/crypto.h>
+
+#include <set>
+
+#include "c_api/call.h"
+
+namespace shoal::c_api {
+namespace {
+
+std::mutex clients_mutex;
+// A child of fork has none of the clients' threads, and can inherit a locked clients_mutex.
+std::atomic<pid_t> registering_process_id = 0;
+
+std::set<shoal_client*>& get_clients() {
+  // OpenSSL's exit handler follows the library's destructors.
+  static auto* const clients = new std::set<shoal_client*>;
+  return *clients;
+}
+
+// The transport's destructor joins every other thread of the client. The loop never continues, and a failed
+// client is never freed, so nothing uses the transport again.
+void stop_threads(shoal_client* client) {
+  if (client->connection) std::destroy_at(&client->connection->transport);
+  contain_fatal_error({EIO, "OpenSSL has been cleaned up"});
+}
+
+void stop_clients() {
+  if (registering_process_id != ::getpid()) return;
+  const std::scoped_lock lock(clients_mutex);
+  for (shoal_client* client : get_clients()) {
+    const int result =
+        run_call([client] { return client->thread.post_callback([client] { stop_threads(client); }); });
+    if (result == 0) client->thread.wait_until_stopped();
+  }
+}
+
+[[gnu::constructor]] void install_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit(stop_clients);
+}
+
+}  // namespace
+
+void register_client(shoal_client* client) {
+  registering_process_id = ::getpid();
+  const std::scoped_lock lock(clients_mutex);
+  get_clients().insert(client);
+}
+
+void unregister_client(shoal_client* client) {
+  const std::scoped_lock lock(clients_mutex);
+  get_clients().erase(client);
+}
+
+}  // namespace shoal::c_api

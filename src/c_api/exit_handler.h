@@ -1,0 +1,14 @@
+// OpenSSL's exit handler frees state that the threads of a connected client use. The library disables it, but
+// only the first initialization in a process can. Otherwise the registered clients fail before that cleanup.
+// Thread safety: any thread may call these functions.
+#pragma once
+
+#include "shoal/shoal.h"
+
+namespace shoal::c_api {
+
+void register_client(shoal_client* client);
+// Call it before the client's loop is stopped.
+void unregister_client(shoal_client* client);
+
+}  // namespace shoal::c_api
