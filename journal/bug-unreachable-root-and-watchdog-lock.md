@@ -9,6 +9,7 @@ A model that tested the mount independently found both. The first is open, and t
 
 **The partial fix.** Before Linux 6.16, the watchdog takes the lock only for a file with a known appender: an `O_APPEND` descriptor, or an earlier append.
 The first append through `fcntl` or `RWF_APPEND` during an outage can then fail with `EBUSY` there, where it waited.
+So `caches/append-fails-during-pause` needs Linux 6.16. A model that tested the mount independently saw it fail on 6.12 in 3 of 3 runs.
 
 For appenders the choice stays (the variant `append`, expected to fail on those kernels). The lock cannot admit a `close` and exclude an append, and a line that a shell fails to append is worse than an exit that waits for the outage.
 

@@ -2,7 +2,7 @@
 
 With --size-limit, the caller has an RLIMIT_FSIZE of 1 GiB. With --control, it got O_APPEND from open.
 """
-# Properties: seconds=10 timeout=170 variant=size-limit
+# Properties: seconds=10 timeout=170 linux=6.16 variant=size-limit
 import fcntl
 import os
 import resource
