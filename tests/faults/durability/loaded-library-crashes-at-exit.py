@@ -1,4 +1,4 @@
-"""A program that used OpenSSL before it loaded libshoal with dlopen must not crash when it exits with a connected client.
+"""A program that used OpenSSL before it loaded libshoal with dlopen must not crash at its exit with a connected client.
 
 With --control, the library is the first to use OpenSSL.
 """
@@ -20,7 +20,7 @@ def check_exit_codes():
     exit_codes = collections.Counter(subprocess.call(command, timeout=60) for _ in range(RUN_COUNT))
     log("runs by exit code:", dict(exit_codes))
     require(exit_codes[2] == 0, "a call failed")
-    return exit_codes[0] != RUN_COUNT and f"{RUN_COUNT - exit_codes[0]} of {RUN_COUNT} runs died after main had returned 0"
+    return exit_codes[0] != RUN_COUNT and f"{RUN_COUNT - exit_codes[0]} of {RUN_COUNT} runs died in exit"
 
 
 run_test(check_exit_codes)

@@ -1,7 +1,7 @@
 """stat of a wide directory must show a completed mkdir in it, whatever path leads there (V8).
 
-Trigger: a container has a subdirectory of the volume at the host's mount point, and follows an absolute symbolic link by a
-relative path. On the host, that link leads to another directory. With --control, the link is relative.
+Trigger: a container has a subdirectory of the volume at the host's mount point, and follows an absolute symbolic link
+by a relative path. On the host, that link leads to another directory. With --control, the link is relative.
 """
 # Properties: seconds=15 timeout=120
 import ctypes
@@ -34,7 +34,8 @@ def check_promise():
         require(status.st_ino == writer.get_inode_number("/job/outputs"), "the path leads to another directory")
         lags.append(writer.get_times(f"/job/outputs/new{index}")[0] - status.st_mtime_ns)
     stale_count = sum(lag > 0 for lag in lags)
-    log(description := f"{stale_count} of {STAT_COUNT} mtimes preceded the last mkdir, by up to {max(lags) / 1e6:.0f} ms")
+    description = f"{stale_count} of {STAT_COUNT} mtimes preceded the last mkdir, by up to {max(lags) / 1e6:.0f} ms"
+    log(description)
     return stale_count != 0 and description
 
 

@@ -29,7 +29,7 @@ def check_promise():
     mount.process.wait()
     signal_processes(server_ids, signal.SIGCONT)
     content = read_file(other_root + "/file")
-    return result == "success" and f"the write returned while all servers were paused; after the mount's kill the file has {content}"
+    return result == "success" and f"the write returned during the pause; after the kill the file has {content}"
 
 
 run_test(check_promise)
