@@ -15,7 +15,7 @@ A model wrote these. A second model [tried to refute](#attempts-to-refute) each 
 | `inotify`, leases and FIFOs | `kernel-objects-ignore-other-mounts` | No bug for `inotify` and FIFOs. Open for leases | inotify(7) excludes remote events. By [kernel-limits.md](kernel-limits.md), `init_special_inode` gives a FIFO the kernel's own operations. `F_SETLEASE` sends no request, so a lease holder looks like any reader |
 | `getcwd` on a stopped mount | `getcwd-stale-on-stopped-mount` | No fix is possible if the watchdog is frozen too. Open if only the mount is stopped, or [the host is cut off](#getcwd-on-a-host-that-is-cut-off) | The system call in `fs/d_path.c` runs only `d_unlinked` and `prepend_path`. The rename would have to wait for a frozen host without a limit. A running watchdog could unhash the dentry, but that detaches the mounts below it at every pause |
 | `/proc` shows a new file as deleted | `new-file-shows-as-deleted.polling` | No fix is possible | `fuse_dentry_revalidate` rejects a negative dentry without a request, and `lookup_fast` then calls `d_invalidate` without a lock. A timeout on that dentry would break the promise of visibility |
-| The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination` | Fixed. Open for a destination that only `O_PATH` holds, and [two more cases](#estale-after-a-failed-rename) | Both failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. A destination without a handle keeps the former reply |
+| The same after a failed `rename` | `failed-rename-shows-file-as-deleted`, `.destination`, `.path-descriptor` | Fixed. Open for [two cases](#estale-after-a-failed-rename) | All failed before. RENAME answers `ESTALE`, which keeps the dentries, and the repeated path walk gives `ENOENT`. That now holds for [every destination that exists](bug-failed-rename-shows-file-as-deleted.md) |
 | `EINTR` at the old name | `old-name-lookup-disturbs-mount` | A clear error, with no better answer | `fuse_dentry_revalidate` keeps a dentry only after success, `EINTR` or `ENOMEM`. Success shows the old name, and `ENOENT` detaches the mounts |
 | A mount in a namespace without a process is detached | `old-name-lookup-disturbs-mount.hidden-mount` | A clear error, in part | It passes without a marker. The scan enters the namespaces that a bind mount or descriptor holds, and the lookup gives `EINTR`. Open for a mount process that may not enter them, a namespace of one thread, and a detached tree |
 | The mount may not search the new path | `unprivileged-mount-loses-moved-directory` | A clear error. Open for `getcwd` with mounts below | The calls give `ESTALE`. `getcwd` gave the old path without end, and now fails (`unprivileged-mount-keeps-old-getcwd`). Only a lookup moves a dentry, and `fuse_permission` checks the own thread against the mode that all callers share |

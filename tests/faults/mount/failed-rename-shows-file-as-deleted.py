@@ -2,9 +2,10 @@
 /proc/PID/fd must keep the file's path.
 
 With --destination the open file is the destination, and another mount removes the source after its lookup.
+With --path-descriptor only O_PATH holds that destination.
 With --control the renaming mount makes the removal before the rename.
 """
-# Properties: seconds=8 variant=destination
+# Properties: seconds=8 variant=destination,path-descriptor
 import contextlib
 import os
 import sys
@@ -14,6 +15,7 @@ import time
 from harness import IS_CONTROL, LocalCluster, get_call_result, run_test, write_file
 
 RACE_DURATION_SECONDS = 4
+USES_PATH_DESCRIPTOR = "--path-descriptor" in sys.argv
 
 
 def check_descriptor_path(descriptor, expected_path):
@@ -40,7 +42,9 @@ def check_destination(local, remote):
     while time.monotonic() < deadline:
         with contextlib.suppress(FileExistsError):
             os.mknod(remote + "/source")
-        with open(local + "/file", "rb") as file:
+        with contextlib.ExitStack() as cleanup:
+            descriptor = os.open(local + "/file", os.O_PATH if USES_PATH_DESCRIPTOR else os.O_RDONLY)
+            cleanup.callback(os.close, descriptor)
             removal = threading.Thread(target=get_call_result, args=(os.unlink, remote + "/source"))
             removal.start()
             if IS_CONTROL:
@@ -49,7 +53,7 @@ def check_destination(local, remote):
             removal.join()
             if result not in ("success", "ENOENT"):
                 return f"the rename gave {result}"
-            if result == "ENOENT" and (violation := check_descriptor_path(file.fileno(), local + "/file")):
+            if result == "ENOENT" and (violation := check_descriptor_path(descriptor, local + "/file")):
                 return violation
     return None
 
@@ -57,7 +61,7 @@ def check_destination(local, remote):
 def check_failed_rename():
     cluster = LocalCluster(3)
     local = cluster.mount_volume()
-    check_file = check_destination if "--destination" in sys.argv else check_source
+    check_file = check_destination if "--destination" in sys.argv or USES_PATH_DESCRIPTOR else check_source
     return check_file(local, local if IS_CONTROL else cluster.mount_volume())
 
 
