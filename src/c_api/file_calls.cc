@@ -173,8 +173,12 @@ extern "C" int shoal_fsync(shoal_file* file) {
       const Status synced = co_await file->file->sync_writes();
       // `synced` has the losses since the open. Any earlier one is reported once, unless the file was
       // emptied.
+      bool is_complete = false;
+      if (synced) {
+        const Status publication = co_await volume.get_client().confirm_publication(file->inode.inode_id);
+        is_complete = static_cast<bool>(publication);
+      }
       WritebackErrors& errors = volume.get_client().get_writeback_errors();
-      const bool is_complete = static_cast<bool>(errors.check_publication(file->inode.inode_id));
       WritebackErrors::Cursor cursor;
       const Status unreported = errors.take_error(file->inode.inode_id, cursor);
       errors.remove_reported_error(file->inode.inode_id);

@@ -47,5 +47,19 @@ TEST(WritebackErrorsTest, PublicationFailsUntilAReportOrATruncation) {
   EXPECT_TRUE(errors.check_publication(kInodeId));
 }
 
+TEST(WritebackErrorsTest, OnlyATruncationAfterEveryLossPermitsPublication) {
+  WritebackErrors errors;
+  errors.record_error(kInodeId, ErrorCode::kTimeout, /*base_version=*/20);
+  errors.record_error(kInodeId, ErrorCode::kTimeout, /*base_version=*/10);
+  errors.record_emptied_version(kInodeId, 20);
+  EXPECT_FALSE(errors.check_publication(kInodeId));
+  errors.record_emptied_version(kInodeId, 21);
+  EXPECT_TRUE(errors.check_publication(kInodeId));
+
+  errors.record_error(kInodeId, ErrorCode::kTimeout);
+  errors.record_emptied_version(kInodeId, 22);
+  EXPECT_FALSE(errors.check_publication(kInodeId));
+}
+
 }  // namespace
 }  // namespace shoal
