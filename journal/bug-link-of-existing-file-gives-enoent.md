@@ -41,3 +41,5 @@ None was kept. These were rejected from reading:
 - A removal cannot wait for a running `link`, because it holds the inode's lock, which `vfs_link` needs.
 - `open_by_handle_at` would reach the inode without the root's lock, but the mount disables file handles.
 - A count that is always too great would suppress `IN_DELETE_SELF`, and the kernel takes its count from the reply that `stat` reports.
+- `ESTALE` would make the kernel repeat the call (K97), but the failing attempt sends no LINK. `vfs_link` takes the inode's lock and tests the count after the call's last request,
+  so the removal can follow every request that could get that error.

@@ -24,3 +24,6 @@ A READ whose thread has exited is certainly read-ahead. That rule is not impleme
 **Cost.** Failed read-ahead is repeated if its pages are needed.
 
 **Tests.** `caches/stalled-read-blocks-lock-attempts` and `.closed`.
+
+**Failed attempt (K42).** A prototype failed every READ of a handle that has seen a FLUSH, once it had waited 1 s beside a lock attempt. A process that had locked, mapped and closed a file then died of `SIGBUS`
+in a partition, where it waits today. `caches/read-ahead-of-other-thread-keeps-lock.hidden-page` is the expected failure for a single page of a thread that the mount may not trace.

@@ -66,3 +66,13 @@ The kernel repeats a call only once, so the first fix showed `ESTALE` to program
 
 All are now 0: a RENAME that may be the repetition gets `ENOENT`, and `/proc` then shows the file as deleted. Callers in another PID namespace share thread id 0, so each of their RENAMEs may be one.
 A first version took any missed LOOKUP for the end of the repetition, and left 0.3% to 1%: a failed revalidation precedes a second LOOKUP, which can find a new file.
+
+## Remedies that were not built
+
+These were only read. None is a small change, and none is shown to be impossible.
+
+| Row | Remedy | Obstacle |
+|---|---|---|
+| K36: `getcwd` on a stopped or cut-off mount | Move directories below a path that gives `ENAMETOOLONG` | A stopped mount answers no lookup, so it cannot move a dentry. A cut-off one would fail every `getcwd` in each outage, with or without a rename |
+| K98: a new owner's `fchmod` | `chown` waits for the mounts with a handle | Each would need an own thread's refresh of the owner before it acknowledges, which can take 5 s or lack a path. Directories have no such watch |
+| K99: an `O_PATH` descriptor of a removed file | Hold a handle until FORGET | [Two prototypes](bug-path-descriptor-goes-stale.md) leaked space or needed a recent kernel |

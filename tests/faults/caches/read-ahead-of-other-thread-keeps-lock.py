@@ -1,7 +1,7 @@
 """A closed file keeps its lock while read-ahead that another thread has started waits for an unreachable set.
 
 One such thread then sleeps, and one stays busy. With --control, there is no partition. With --hidden-caller, the mount
-may not trace them, and each read-ahead of the sleeping thread has two pages.
+may not trace them, and each read-ahead of the sleeping thread has two pages. With --hidden-page, it has one.
 """
 
 import fcntl
@@ -9,7 +9,7 @@ import os
 import subprocess
 import sys
 
-# Properties: seconds=20 timeout=170 variant=hidden-caller
+# Properties: seconds=20 timeout=170 variant=hidden-caller,hidden-page
 from harness import (
     IS_CONTROL,
     MIB,
@@ -21,7 +21,8 @@ from harness import (
     write_file,
 )
 
-IS_CALLER_HIDDEN = "--hidden-caller" in sys.argv
+IS_CALLER_HIDDEN = "--hidden-caller" in sys.argv or "--hidden-page" in sys.argv
+READ_AHEAD_SIZE = 8192 if "--hidden-caller" in sys.argv else 4096
 HOLDER = """
 import concurrent.futures, fcntl, hashlib, os, sys
 pool, busy_pool = (concurrent.futures.ThreadPoolExecutor(1) for _ in range(2))
@@ -47,7 +48,7 @@ def check_promise():
     path = make_directory_on_set(cluster, cluster.connect_client(), "directory", 1) + "/file"
     write_file(healthy + path, b"x" * 24 * MIB)
     require(cluster.locate_path(path)["inode"]["set_id"] == 1, f"the inode of {path} is not on set 1")
-    command = [sys.executable, "-c", HOLDER, isolated + path, str(8192 if IS_CALLER_HIDDEN else 4096)]
+    command = [sys.executable, "-c", HOLDER, isolated + path, str(READ_AHEAD_SIZE)]
     holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     require(holder.stdout.readline(), f"the holder did not lock {path}")
     if not IS_CONTROL:
