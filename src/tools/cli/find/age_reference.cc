@@ -14,7 +14,7 @@ constexpr Duration kMaxClockDifference = 1min;
 Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router,
                                                          std::optional<Duration> access_period,
                                                          bool needs_all_sets) {
-  AgeReference reference(router, access_period);
+  AgeReference reference(router);
   std::vector<ClockSample> samples;
   const auto sample_owner = [&](SlotSet slots) -> Task<bool> {
     const Status status = co_await run_while_reachable(router, slots, reference.fetch_samples(slots, samples),
@@ -39,7 +39,7 @@ Task<Result<AgeReference>> AgeReference::fetch_from_sets(Router& router,
   }
   reference.earliest_ = std::ranges::min(samples, {}, &ClockSample::wall_time);
   for (const ClockSample& sample : samples) SHOAL_CO_TRY(check_lead(sample, reference.earliest_));
-  SHOAL_CO_TRY(reference.check_access_times(samples));
+  if (access_period) SHOAL_CO_TRY(co_await reference.check_access_times(*access_period, std::move(samples)));
   co_return std::move(reference);
 }
 
@@ -55,7 +55,6 @@ Task<Status> AgeReference::check_clocks(std::vector<InodeId> inode_ids) {
     SHOAL_CO_TRY(check_lead(sample, earliest_));
     SHOAL_CO_TRY(check_lead(earliest_, sample));
   }
-  SHOAL_CO_TRY(check_access_times(samples));
   // No file may count as older than the clock of its set makes it.
   const Duration lag = get_time() - std::ranges::min(samples, {}, &ClockSample::wall_time).wall_time;
   if (lag > 0s) co_await sleep_for(router_->get_loop(), lag);
@@ -64,9 +63,10 @@ Task<Status> AgeReference::check_clocks(std::vector<InodeId> inode_ids) {
   co_return {};
 }
 
-Task<Status> AgeReference::fetch_samples(SlotSet slots, std::vector<ClockSample>& samples) {
+Task<Status> AgeReference::fetch_samples(SlotSet slots, std::vector<ClockSample>& samples,
+                                         bool checks_access_times) {
   pb::SetRequest request;
-  request.mutable_ping()->set_checks_access_times(access_period_.has_value());
+  request.mutable_ping()->set_checks_access_times(checks_access_times);
   SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
                   co_await router_->call_owners(std::move(slots), std::move(request)));
   for (const SetReply& reply : replies) {
@@ -86,16 +86,29 @@ Status AgeReference::check_lead(const ClockSample& sample, const ClockSample& ot
                     sample.set_id, format_rounded_duration(min_lead), other.set_id);
 }
 
-Status AgeReference::check_access_times(const std::vector<ClockSample>& samples) const {
-  const ClockSample latest = std::ranges::max(samples, {}, &ClockSample::access_times_complete_since);
-  if (!access_period_ || latest.access_times_complete_since == 0s) return {};
-  const Duration missing_time = *access_period_ - (get_time() - latest.access_times_complete_since);
-  if (missing_time <= 0s) return {};
-  return make_error(
+Task<Status> AgeReference::check_access_times(Duration access_period, std::vector<ClockSample> samples) {
+  ClockSample latest = std::ranges::max(samples, {}, &ClockSample::access_times_complete_since);
+  // The sets can all be behind alike, and would then date the loss too early.
+  const Duration host_lead = Duration(router_->get_loop().get_wall_time_ns()) - get_time() -
+                             (router_->get_loop().now() - earliest_.send_time);
+  if (latest.access_times_complete_since > get_time() && host_lead > kMaxClockDifference) {
+    co_return make_error(
+        ErrorCode::kNotPermitted,
+        "set {} may lack the access times of reads before its upgrade or revival, whose time is "
+        "unknown while the clock of this host is {} ahead of those of the sets; correct the clocks",
+        latest.set_id, format_rounded_duration(host_lead));
+  }
+  samples.clear();
+  SHOAL_CO_TRY(co_await fetch_samples(kAllSlots, samples, /*checks_access_times=*/true));
+  latest = std::ranges::max(samples, {}, &ClockSample::access_times_complete_since);
+  const Duration complete_period = get_time() - std::min(latest.access_times_complete_since, get_time());
+  if (latest.access_times_complete_since == 0s || complete_period >= access_period) co_return {};
+  co_return make_error(
       ErrorCode::kNotPermitted,
       "--delete cannot rely on --not-accessed-for {} for another {}: set {} may lack the access "
       "times of reads before its upgrade or revival. List the files without --delete, and check them",
-      format_duration(*access_period_), format_rounded_duration(missing_time), latest.set_id);
+      format_duration(access_period), format_rounded_duration(access_period - complete_period),
+      latest.set_id);
 }
 
 }  // namespace shoal

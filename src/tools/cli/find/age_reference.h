@@ -10,13 +10,13 @@ class AgeReference {
  public:
   // Takes the earliest wall time of the sets that are reachable. Fails if their clocks differ, or if one may
   // lack the access time of a read within the last `access_period`. Waits for the other sets too with
-  // `needs_all_sets`, or if that time is ahead of this host's.
+  // `needs_all_sets`, which `access_period` requires, or if that time is ahead of this host's.
   static Task<Result<AgeReference>> fetch_from_sets(Router& router, std::optional<Duration> access_period,
                                                     bool needs_all_sets);
 
   [[nodiscard]] Duration get_time() const { return earliest_.wall_time; }
   // Call it before judging the ages of `inode_ids`. Waits for those of their sets that were unreachable at
-  // the start, and fails as fetch_from_sets does.
+  // the start, and fails if the clocks of one differ.
   Task<Status> check_clocks(std::vector<InodeId> inode_ids);
 
  private:
@@ -28,15 +28,15 @@ class AgeReference {
     Duration access_times_complete_since{};
   };
 
-  AgeReference(Router& router, std::optional<Duration> access_period)
-      : router_(&router), access_period_(access_period) {}
+  explicit AgeReference(Router& router) : router_(&router) {}
 
-  Task<Status> fetch_samples(SlotSet slots, std::vector<ClockSample>& samples);
+  Task<Status> fetch_samples(SlotSet slots, std::vector<ClockSample>& samples,
+                             bool checks_access_times = false);
   static Status check_lead(const ClockSample& sample, const ClockSample& other);
-  [[nodiscard]] Status check_access_times(const std::vector<ClockSample>& samples) const;
+  // Requires `samples` of all sets, whose clocks agree: the sets then date their losses of access times.
+  Task<Status> check_access_times(Duration access_period, std::vector<ClockSample> samples);
 
   Router* router_;
-  std::optional<Duration> access_period_;
   ClockSample earliest_;
   SlotSet checked_slots_;
 };
