@@ -886,9 +886,9 @@ void run_recovery_under_crashes(Simulation& simulation) {
                 "fsck lists {}, but its read does not give EIO", path);
   }
   if (!kLosesSurvivor) bed.expect_content(unchanged_locations, std::string(new_content.size(), 'o'));
-  bed.expect_success(
-      fsck::accept_losses(bed.cluster.get_admin(), {"/"}, 1min, [](const std::string&, bool) {}),
-      "accepting the losses");
+  bed.expect_success(fsck::accept_losses(bed.cluster.get_admin(), {"/"}, 1min,
+                                         [](const std::string&, fsck::AcceptanceKind) {}),
+                     "accepting the losses");
   bed.cluster.expect_clean_fsck();
   const Attributes unnamed = expect_value(bed.run_task(bed.client->get_attributes(unnamed_id)), "getattr");
   expect_true(unnamed.link_count == 1, "the renamed file has link_count={}", unnamed.link_count);

@@ -366,7 +366,8 @@ class RandomHistory {
 
   // The next incident starts from what the files have now.
   void accept_files() {
-    expect_success(fsck::accept_losses(cluster_.get_admin(), {"/"}, 1min, [](const std::string&, bool) {}),
+    expect_success(fsck::accept_losses(cluster_.get_admin(), {"/"}, 1min,
+                                       [](const std::string&, fsck::AcceptanceKind) {}),
                    "accepting the losses");
     std::erase_if(
         files_, [this](const File& file) { return read_file(file.inode_id).code() == ErrorCode::kNotFound; });

@@ -163,8 +163,8 @@ void TestBed::wait_for_recovery() {
 }
 
 void TestBed::accept_losses() {
-  const auto check_path = [](const std::string& path, bool is_removed) {
-    expect_true(!is_removed, "the inode of {} is lost", path);
+  const auto check_path = [](const std::string& path, fsck::AcceptanceKind kind) {
+    expect_true(kind != fsck::AcceptanceKind::kRemovedName, "the inode of {} is lost", path);
   };
   expect_value(simulation_.run_task(fsck::accept_losses(cluster_.get_admin(), {"/"}, 1min, check_path)),
                "accepting the losses");

@@ -133,10 +133,17 @@ Task<Status> accept_paths(const AdminContext& context, std::vector<std::string> 
   SHOAL_CO_TRY(co_await wait_for_recovery(context));
   std::uint64_t accepted_count = 0;
   std::uint64_t removed_count = 0;
-  const auto print_path = [&](const std::string& path, bool is_removed) {
+  const auto print_path = [&](const std::string& path, fsck::AcceptanceKind kind) {
+    const bool is_removed = kind == fsck::AcceptanceKind::kRemovedName;
     ++(is_removed ? removed_count : accepted_count);
     fmt::print(context.prints_json ? stderr : stdout, "{}: {}\n", is_removed ? "REMOVED" : "ACCEPTED",
                escape_name(path));
+    if (kind == fsck::AcceptanceKind::kClearedOnlyProject) {
+      fmt::print(
+          stderr,
+          "Only the mark of project {} was cleared. Another --accept of it accepts all its damaged files.\n",
+          escape_name(path));
+    }
   };
   SHOAL_CO_TRY(
       co_await fsck::accept_losses(context.client, std::move(paths), context.request_timeout, print_path));
@@ -202,7 +209,7 @@ void add_fsck_command(CLI::App& parent) {
       .add_option(
           "--accept", *accepted_paths,
           "Instead of a check, make the suspect files at or below PATH readable, and remove the names "
-          "of lost files")
+          "of lost files. If PATH is a suspect project, only clear that mark")
       ->type_name("PATH")
       ->excludes("--repair", "--scrub", "--require-all-replicas");
 }

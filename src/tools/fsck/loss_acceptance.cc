@@ -66,7 +66,7 @@ class LossAcceptor {
     entry.name = location.name;
     entry.inode_id = outcome->entry().inode_id();
     entry.file_type = outcome->entry().file_type();
-    co_return co_await accept_entry(directory, entry);
+    co_return co_await accept_entry(directory, entry, /*is_given_path=*/true);
   }
 
   Task<Status> accept_directory(Directory directory) {
@@ -92,7 +92,7 @@ class LossAcceptor {
     for (const DirectoryEntry& entry : entries) {
       const auto file = files.find(entry.inode_id);
       if (file == files.end() || file->second.is_suspect())
-        acceptances.push_back(accept_entry(directory, entry));
+        acceptances.push_back(accept_entry(directory, entry, /*is_given_path=*/false));
     }
     const std::vector<Status> statuses =
         co_await await_all(session_.get_loop(), std::move(acceptances), kMaxConcurrentEntryCount);
@@ -100,16 +100,23 @@ class LossAcceptor {
     co_return {};
   }
 
-  Task<Status> accept_entry(const Directory& directory, const DirectoryEntry& entry) {
+  Task<Status> accept_entry(const Directory& directory, const DirectoryEntry& entry, bool is_given_path) {
     pb::SetRequest request;
     request.set_get_inode(entry.inode_id);
     SetReply reply = co_await session_.router.call_slot(get_slot(entry.inode_id), request);
     if (reply.get_code() == ErrorCode::kNotFound) co_return co_await remove_dangling_name(directory, entry);
     SHOAL_CO_TRY(reply.get_status());
-    if (S_ISDIR(entry.file_type))
-      pending_directories_.push_back({entry.inode_id, directory.path / entry.name});
-    if (is_project_root(reply.response.inode().attributes()))
-      co_return co_await accept_project(entry.inode_id, directory.path / entry.name);
+    const std::filesystem::path path = directory.path / entry.name;
+    if (is_project_root(reply.response.inode().attributes())) {
+      SHOAL_CO_ASSIGN(const bool was_suspect, co_await accept_project(entry.inode_id));
+      // The acceptance of a project's limits and snapshots says nothing about its files.
+      if (was_suspect && is_given_path) {
+        log_acceptance_(path, AcceptanceKind::kClearedOnlyProject);
+        co_return {};
+      }
+      if (was_suspect) log_acceptance_(path, AcceptanceKind::kClearedMark);
+    }
+    if (S_ISDIR(entry.file_type)) pending_directories_.push_back({entry.inode_id, path});
     if (!reply.response.inode().attributes().is_suspect()) co_return {};
     // The recovery that set the mark has done this, unless it was one of a release up to 0.4.0.
     SHOAL_CO_TRY(co_await repair_block_map(session_, reply.response.inode().attributes()));
@@ -117,21 +124,21 @@ class LossAcceptor {
     request.mutable_set_attributes()->set_accepts_content(true);
     reply = co_await session_.call_mutation(get_slot(entry.inode_id), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
-    log_acceptance_(directory.path / entry.name, /*is_removed=*/false);
+    log_acceptance_(path, AcceptanceKind::kClearedMark);
     co_return {};
   }
 
-  Task<Status> accept_project(ProjectId project_id, std::filesystem::path path) {
+  // Returns true if the project had the mark.
+  Task<Result<bool>> accept_project(ProjectId project_id) {
     const Result<pb::ProjectStatus> status = co_await client_.get_project(project_id);
-    if (status.code() == ErrorCode::kNotFound) co_return {};
+    if (status.code() == ErrorCode::kNotFound) co_return false;
     SHOAL_CO_TRY(status);
-    if (!status->project().is_suspect()) co_return {};
+    if (!status->project().is_suspect()) co_return false;
     pb::SetProject changes;
     changes.set_project_id(project_id);
     changes.set_is_suspect(false);
     SHOAL_CO_TRY(co_await client_.set_project(std::move(changes)));
-    log_acceptance_(path, /*is_removed=*/false);
-    co_return {};
+    co_return true;
   }
 
   Task<Status> remove_dangling_name(const Directory& directory, const DirectoryEntry& entry) {
@@ -145,7 +152,7 @@ class LossAcceptor {
       co_return make_error(status.code(), "cannot remove {}: {}",
                            escape_name((directory.path / entry.name).native()), status.error().to_string());
     }
-    log_acceptance_(directory.path / entry.name, /*is_removed=*/true);
+    log_acceptance_(directory.path / entry.name, AcceptanceKind::kRemovedName);
     co_return {};
   }
 

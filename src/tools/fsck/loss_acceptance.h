@@ -7,11 +7,17 @@
 
 namespace shoal::fsck {
 
-// `is_removed` is true for the name of a lost inode, and false for a suspect file.
-using AcceptanceLogger = std::function<void(const std::string& path, bool is_removed)>;
+enum class AcceptanceKind : std::uint8_t {
+  kClearedMark,         // Of a file or a project.
+  kClearedOnlyProject,  // The mark of a project whose files were skipped.
+  kRemovedName,         // Of a lost inode.
+};
+
+using AcceptanceLogger = std::function<void(const std::string& path, AcceptanceKind kind)>;
 
 // At and below each of `paths`, makes suspect files readable as they are, and removes the names of lost
-// inodes. A path starts at the root of the volume. Symbolic links are not followed.
+// inodes. A path starts at the root of the volume. Symbolic links are not followed. Also clears the marks
+// of projects. For a path that is the root of a marked project, it does only that.
 Task<Status> accept_losses(AdminClient& admin, std::vector<std::string> paths, Duration request_timeout,
                            AcceptanceLogger log_acceptance);
 

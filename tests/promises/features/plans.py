@@ -311,7 +311,8 @@ def finish_recovery(run, may_mark_files=False):
     require(run.cluster.wait_until_healthy(150), f"the recovery has not finished: {run.cluster.get_status()}")
     run.stop_load()
     if may_mark_files:  # Later snapshots must be readable.
-        run.cluster.run_admin("fsck", "--accept", "/history", is_quiet=True)
+        for _ in range(2):  # The first may clear only the project's mark.
+            run.cluster.run_admin("fsck", "--accept", "/history", is_quiet=True)
     run.start_load("recovery")
     time.sleep(6)
     return ["all"]
