@@ -41,9 +41,9 @@ Task<> Rebuild::run_attempts() {
 }
 
 std::string Rebuild::get_repeated_failure() const {
-  return failure_count_ >= kMinReportedFailureCount && node_.applier.get_commit_index() < order_.min_index()
-             ? last_failure_
-             : "";
+  const bool is_needed = node_.applier.get_commit_index() < order_.min_index();
+  const bool has_passed_failure = received_bytes_ > last_failure_bytes_;
+  return is_needed && failure_count_ >= kMinReportedFailureCount && !has_passed_failure ? last_failure_ : "";
 }
 
 bool Rebuild::is_source_listed(const pb::RaftMember& source) const {
@@ -71,6 +71,7 @@ Task<> Rebuild::run_attempt(pb::RaftMember source, LogIndex min_index) {
     notify_leader();
   } else {
     ++failure_count_;
+    last_failure_bytes_ = received_bytes_;
     last_failure_ = fmt::format("the copy from {} has failed: {}", source.name(),
                                 escape_name(status.error().to_string()));
     logger.warn("raft: the rebuild failed and will be repeated: {}", status.error().to_string());

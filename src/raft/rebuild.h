@@ -23,6 +23,7 @@ class Rebuild {
   [[nodiscard]] bool is_installing() const { return is_installing_; }
   [[nodiscard]] std::uint64_t get_received_bytes() const { return received_bytes_; }
   // Returns the last error of a rebuild that is still needed and has failed repeatedly, or an empty string.
+  // The error is outdated once the running attempt has received more than the failed one.
   [[nodiscard]] std::string get_repeated_failure() const;
 
  private:
@@ -47,6 +48,7 @@ class Rebuild {
   bool is_installing_ = false;
   int failure_count_ = 0;
   std::string last_failure_;
+  std::uint64_t last_failure_bytes_ = 0;  // received_bytes_ of that attempt.
   std::uint64_t received_bytes_ = 0;
   TaskScope task_;
 };
