@@ -7,6 +7,7 @@ found the same after a revival: the survivor had missed a read, and `--not-acces
 
 **Fix.** A set raises `access_times_complete_since` at its first command after an upgrade, and in a recovery in which it may have lost changes. A handoff passes it on.
 A purge asks every set, and fails if its duration reaches back before that time. That request waits for a running recovery, and makes an idle set log its first command.
+The time is [that of the first purge](bug-wrong-clock-dates-access-time-loss.md).
 
 **Rejected.** A logical timestamp instead of a file time: one set's clock that is a year ahead raises every set's offset, and the time would then look a year old.
 Sparing only the files of the affected sets would purge a random part of the tree.
