@@ -7,6 +7,7 @@
 #include "routing/layout_service.h"
 #include "routing/relay_service.h"
 #include "server/service/local_state_file.h"
+#include "server/service/spare_service.h"
 #include "server/service/storage_node.h"
 
 namespace shoal {
@@ -159,6 +160,7 @@ class RunningStorageServer final : public StorageServer {
     replica.clear_last_index();
     replica.clear_members();
     node_.reset();
+    spare_service_.register_handler();
     const auto make_heartbeat = [&] {
       heartbeat.set_wall_time(loop_.get_wall_time_ns());
       return heartbeat;
@@ -188,6 +190,7 @@ class RunningStorageServer final : public StorageServer {
   LocalStateFile state_file_;
   LayoutService layout_service_;
   RelayService relay_service_{transport_, layout_};
+  SpareService spare_service_{transport_, layout_};
   std::optional<StorageNode> node_;  // Absent while the data directory is being erased.
   TaskScope tasks_;                  // Holds become_spare only.
 };
