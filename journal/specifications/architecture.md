@@ -61,7 +61,7 @@ wall times agree within 0.5 s. If the logical clock is further ahead, the set su
 
 | A set is | If | Effect |
 |---|---|---|
-| *Unreachable* | The sender has sought its leader in vain for 300 ms | New inodes, widening, transactions and background work avoid it, or wait for it without locks |
+| *Unreachable* | The sender has sought its leader in vain for 300 ms, or the leader has reported for that long that it refuses the sender: it is fenced, waits for a check or lacks a witness | New inodes, widening, transactions and background work avoid it, or wait for it without locks |
 | *Stalled* | Its leader reports that an entry has been uncommitted for 4 times the recent commit latency: at least 300 ms, at most 10 s | The same, but it still gets reads, and the inodes that no other set accepts |
 | *Relayed* | Another set's leader reaches its leader only through a third server | Requests take one more hop, and the status warns after 5 s |
 

@@ -61,12 +61,15 @@ class LeaderLocator {
   // Fails with kAccessDenied while a majority of the set's members refuses this process's credential.
   Status check_not_refused(SetId set_id);
 
-  // True if a search for the set's leader has had no success for longer than a failover takes. For kCommit,
-  // also true if the leader's last answer reported a stalled log. Polling it keeps the set probed, so that
-  // the result becomes false again without any other request.
+  // True if a search for the set's leader has had no success for longer than a failover takes, or the leader
+  // has reported refuses_sender for that long. For kCommit, also true if its last answer reported a stalled
+  // log. Polling it keeps the set probed, so that the result becomes false again without any other request.
   bool is_unreachable(SetId set_id, SetAccess access);
-  // True if the leader has answered a moment ago, with a log that was not stalled, and has not failed since.
+  // True if the leader has answered a moment ago, with a log that was not stalled and without
+  // refuses_sender, and has not failed since.
   bool has_recent_answer(SetId set_id);
+  // Returns SetResponse.refuses_clients of the leader's last answer.
+  bool is_refusing_clients(SetId set_id) { return get_state(set_id).is_refusing_clients; }
   // Returns the sets whose leader has answered within `max_age`.
   [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const;
 
@@ -101,6 +104,7 @@ class LeaderLocator {
     bool is_watched = false;
     bool is_leader_slow = false;            // It has answered a probe during the oldest attempt.
     bool is_log_stalled = false;            // As of last_answer_time.
+    bool is_refusing_clients = false;       // Likewise.
     int successor_call_count = 0;           // In flight from wait_for_succession.
     std::set<Address> successor_addresses;  // Those for which wait_for_succession runs.
     MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.
@@ -109,6 +113,8 @@ class LeaderLocator {
     MonotonicTime last_probe_time;
     std::optional<MonotonicTime> last_answer_time;   // The leader's, to an attempt or a probe.
     std::optional<MonotonicTime> first_search_time;  // Since last_answer_time.
+    // Since the last answer without refuses_sender.
+    std::optional<MonotonicTime> first_refusal_time;
     std::optional<MonotonicTime> next_standby_time;
     Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;

@@ -113,6 +113,7 @@ class Router {
     return stalled_handoffs_.is_stalled(owner, loop_.now());
   }
   bool has_recent_answer(SetId set_id) { return locator_.has_recent_answer(set_id); }
+  bool is_refusing_clients(SetId set_id) { return locator_.is_refusing_clients(set_id); }
   [[nodiscard]] std::vector<SetId> list_answering_sets(Duration max_age) const {
     return locator_.list_answering_sets(max_age);
   }

@@ -24,10 +24,9 @@ Task<> MoveSourceProber::probe_source(SetId source_id, SlotSet slots) {
   request.mutable_describe_set();
   const SetReply reply = co_await context_.router.call_set(source_id, std::move(request));
   pending_source_ids_.erase(source_id);
-  if (!reply.get_status()) co_return;
+  // A source that refuses its clients sends them no redirect.
+  if (!reply.get_status() || reply.response.refuses_clients()) co_return;
   const pb::SetIdentity& identity = reply.response.description().identity();
-  // A source that waits for a check or a recovery refuses its clients without a redirect.
-  if (identity.has_lost_after() || identity.incarnation().is_fenced()) co_return;
   // A revived source may have lost its handoff, and then redirects nobody.
   SlotMap source_map;
   for (const pb::SlotAssignment& assignment : identity.assignments()) source_map.merge(assignment);

@@ -12,7 +12,8 @@ class SetProber {
  public:
   explicit SetProber(LeaderContext& context) : context_(context) {}
 
-  // True if one of request.unreachable_set_ids has recently answered this leader. Keeps those sets probed.
+  // True if one of request.unreachable_set_ids has recently answered this leader, and serves clients. Keeps
+  // those sets probed.
   bool is_sender_partitioned(const pb::SetRequest& request) {
     return std::ranges::any_of(request.unreachable_set_ids(), std::bind_front(&SetProber::probe_set, this));
   }
@@ -21,7 +22,8 @@ class SetProber {
   bool probe_set(SetId set_id) {
     if (context_.layout.find_set(set_id) == nullptr) return false;
     if (pinged_set_ids_.insert(set_id).second) tasks_.spawn(send_ping(set_id));
-    return std::ranges::count(context_.router.list_answering_sets(2 * kPageRenewalPeriod), set_id) != 0;
+    return !context_.router.is_refusing_clients(set_id) &&
+           std::ranges::count(context_.router.list_answering_sets(2 * kPageRenewalPeriod), set_id) != 0;
   }
 
   Task<> send_ping(SetId set_id) {

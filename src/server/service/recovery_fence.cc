@@ -20,11 +20,24 @@ Status check_recovery_version(const SetState& state, const pb::SetRequest& reque
 
 Error make_fence_error() { return {ErrorCode::kUnavailable, "a recovery of the volume may be running"}; }
 
+bool is_refusing_clients(const SetLeader& leader) {
+  const LeaderContext& context = leader.context;
+  return context.state.is_initialized() && (context.is_fenced() || !leader.witness_lease.is_valid());
+}
+
+// A fenced set serves other servers, which run the recovery. Without a witness, it logs none of their
+// changes.
+bool is_refusing_role(const SetLeader& leader, Role role) {
+  if (role != Role::kServer) return is_refusing_clients(leader);
+  return leader.context.is_awaiting_recovery() || leader.context.has_lost_witness;
+}
+
 }  // namespace
 
 Status RecoveryFence::start_request(SetLeader& leader, const Peer& peer, pb::SetRequest& request) {
   positions_ = request.positions();
   request.clear_positions();
+  if (request.ping().waits_for_commits() && is_refusing_role(leader, peer.role)) return make_fence_error();
   if (request.has_ping() && !request.ping().checks_access_times()) return {};
   SHOAL_TRY(check_incarnation(leader, peer, request));
   PositionTracker& tracker = leader.context.positions;
@@ -52,7 +65,7 @@ Status RecoveryFence::check_incarnation(const SetLeader& leader, const Peer& pee
   const std::uint64_t incarnation_id = context.state.get_incarnation().id();
   if (request.has_incarnation_id() && request.incarnation_id() != incarnation_id)
     return make_recovery_eviction();
-  if (context.is_fenced() || !leader.witness_lease.is_valid()) return make_fence_error();
+  if (is_refusing_clients(leader)) return make_fence_error();
   request.clear_incarnation_id();
   incarnation_id_ = incarnation_id;
   return {};
@@ -66,6 +79,11 @@ void RecoveryFence::finish_request(const SetLeader& leader, SetReply& reply) con
   } else {
     reply = make_reply(make_fence_error());
   }
+}
+
+void describe_refusals(const SetLeader& leader, Role sender_role, pb::SetResponse& response) {
+  response.set_refuses_clients(is_refusing_clients(leader));
+  response.set_refuses_sender(is_refusing_role(leader, sender_role));
 }
 
 Status check_fenced_mutation(const SetState& state, const pb::SetRequest& request) {

@@ -23,6 +23,10 @@ class RecoveryFence {
   std::optional<std::uint64_t> incarnation_id_;  // That in which a client's request was admitted.
 };
 
+// Sets response.refuses_clients and response.refuses_sender. A leader that refuses requests still answers
+// pings, so that it can be found, and only these fields tell their senders to treat the set as down.
+void describe_refusals(const SetLeader& leader, Role sender_role, pb::SetResponse& response);
+
 // Fails with kUnavailable if `request` changes names, attributes or content, and was admitted before the
 // fence began, or by a recovery that has ended.
 Status check_fenced_mutation(const SetState& state, const pb::SetRequest& request);

@@ -18,6 +18,15 @@ def confirm_members(cluster, set_id, absent_member, rebooted_members):
     absent_member.start()
 
 
+def confirm_until_elected(cluster, set_id, nodes):
+    """Confirms the running `nodes` until one logs its election, which needs neither the store nor another set."""
+    def try_confirmation():
+        cluster.run_admin("confirm-disks", "--accept-data-loss", "--only", set_id, is_quiet=True)
+        return any("elected without proof" in node.read_log() for node in nodes)
+
+    require_within(try_confirmation, 60, "an election after the confirmation")
+
+
 def confirm_or_revive_set(cluster, set_id):
     """Stops the set, and confirms two members. With --revival, revives it from its leader, which starts a recovery."""
     members = [cluster[name] for name in cluster.list_members(set_id)]
