@@ -29,3 +29,14 @@ A mount's death and its eviction are final, so every name that they made Samba s
 Samba's direct `openat2`. Holding `/dev/fuse` open so that calls block cannot work: the watchdog fails them.
 
 **Costs.** The gateway's host needs a C compiler once. Each listing takes one more request. A failed check ends the client's connection, also for a directory that it may read but not search.
+
+## Two bugs of that library
+
+Found by a model that tested the mount independently. Both scripts failed before their fixes.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `samba-lists-removed-snapshot-as-empty` | The library took `ESTALE` for a removed directory, but a removed snapshot gives it too | On a read-only mount, `ESTALE` fails the listing. On a read-only live mount, so does a concurrent removal of the directory |
+| `samba-rmdir-ends-connection` | Samba lists a directory before it removes it, and with the mode 0644 the check gave `EACCES` | After `EACCES` the library reads the directory again, and accepts it if it has no names |
+
+`listing-check-rejects-removed-directory` checks that a removed directory of a writable mount still ends its listing normally.

@@ -29,7 +29,8 @@ test_names=()
 for check; do
   case $check in
     samba)
-      test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies)
+      test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies
+        samba-lists-removed-snapshot-as-empty samba-rmdir-ends-connection listing-check-rejects-removed-directory)
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
