@@ -23,6 +23,9 @@ A model that read the journal and the checkers independently listed these gaps. 
 | K61 | Fixed. `hot-name` took any listed name for its own, and now compares it. `replace-striped` does report damage (`ReportsDamageInTheLastChunkOfAReplacedFile`); it replaces its file about every 0.4 s, so the planted damage was probably gone before it was read. `contended-replace` and `contended-overwrite` race different contents |
 | K62, the rest of K121 | Limits of this checker. Partial byte ranges, inode reuse, timeouts, a failed `fsync`, divergence and one set's outage are checked by the simulator and the fault tests; AIO, `io_uring`, `getcwd`, mount points, default ACLs and `page_cache` by the mount and fault tests |
 
+**Snapshots in a revival.** A model that read the rules found that they excused `ECOMM`, which is recorded for any failed command, for a snapshot taken during a lossless revival.
+The command's message must now name the revival, as those for `ESTALE` and for a suspect file do.
+
 **A mistake on the way.** When write buffering was removed, `EIO` was allowed for `lock` and `locked-read` only, and the full plan failed on an `unlock`.
 F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.
 

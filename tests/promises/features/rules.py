@@ -72,8 +72,13 @@ class Checker:
 
     def check_snapshot_error(self, line, start, end):
         """A revival can invalidate a snapshot taken between `start` and `end`. A confirmation can fail its creation."""
-        if line["error"] in ("ESTALE", "EIO", "ECOMM") and self.overlaps_revival(start, end):
-            return  # EIO is for a file that was suspect at that time.
+        # A command reports ESTALE, and EIO for a file that was suspect at that time, only in its message.
+        reports_revival = line["error"] == "ECOMM" and "in a revival" in line.get("message", "")
+        if (line["error"] in ("ESTALE", "EIO") or reports_revival) and self.overlaps_revival(start, end):
+            return
+        if line["error"] == "ECOMM" and any(  # The project's home can lose its list of snapshots.
+                fault["operation"] == "revive_lagging_survivor" for fault in self.list_faults(start, end)):
+            return
         if line["operation"] == "create" and "lost in a revival" in line.get("message", "") and any(
                 fault["operation"] == "confirm_disks" for fault in self.list_faults(start, end)):
             return

@@ -263,7 +263,7 @@ def change_tree(record, name, client):
 def run_json_command(*arguments):
     result = run_shoal(*arguments, "--json", "--config", TEST_DIRECTORY + "/admin.toml", check=False)
     if result.returncode != 0:
-        raise OSError(errno.ECOMM, result.stderr[-300:])
+        raise OSError(errno.ECOMM, result.stderr[-2000:])
     return json.loads(result.stdout)
 
 
@@ -277,7 +277,7 @@ def read_snapshot(record, name, snapshot, **fields):
             os.mkdir(path)
         arguments = ["--project", "/history", path] if method == "mount" else ["shoal:/history", path]
         if (result := run_shoal(method, *options, *arguments, check=False)).returncode != 0:
-            raise OSError(errno.ECOMM, result.stderr[-300:])
+            raise OSError(errno.ECOMM, result.stderr[-2000:])
         return {tree: get_tree_digest(f"{path}/{tree}") for tree in os.listdir(path)}
 
     record.run_call(read_digests, operation="read", client=method, snapshot=snapshot, **fields)
