@@ -8,6 +8,7 @@ up to 298 of 2,000 mappings on the host kept their old content.
 **Fix.** The mount shuts down its half of the socket, and exits only when the watchdog has shut down the other, after its removals. It cannot wait for the watchdog's exit, which waits for its own.
 
 **Tests.** The script is a race, and passed on the faulty code on a loaded machine. `mount-exits-before-page-removal` forces it by pausing the watchdog.
+Only its variant `shell`, in which another program is process 1, depends on this wait: otherwise the subreaper below waits too.
 
 **Not fixed:** the variant `kill`. `SIGKILL` to process 1 ends every process that could act (`zap_pid_ns_processes`), and `fuse_abort_conn` drops no pages.
 A kill of the cgroup does the same. For these two triggers no fix exists inside the container.

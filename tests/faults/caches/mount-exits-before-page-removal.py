@@ -5,8 +5,9 @@ the mount must wait until the pages are removed.
 
 Trigger: the watchdog is paused for 2 s. With --control, it is not. With --crash, the serving process gets SIGKILL
 instead, as from the OOM killer. The container has an unrelated process, which must not delay its end.
+With --shell, the first process is a shell that exits with the mount.
 """
-# Properties: seconds=10 variant=crash
+# Properties: seconds=10 variant=crash,shell
 import mmap
 import os
 import signal
@@ -17,13 +18,15 @@ from harness import IS_CONTROL, Cluster, read_file, require, run_test, write_fil
 from harness.processes import list_children
 
 IS_CRASH = "--crash" in sys.argv
+HAS_SHELL = "--shell" in sys.argv
 
 
 def check_promise():
     cluster = Cluster("30s")
     cluster.create_volume(3)
     remote = cluster.mount_volume()
-    mount = cluster.add_mount(prefix=["unshare", "-p", "-f", "sh", "-c", 'sleep 600 & exec "$@"', "sh"])
+    script = '"$@"; exit $?' if HAS_SHELL else 'sleep 600 & exec "$@"'
+    mount = cluster.add_mount(prefix=["unshare", "-p", "-f", "sh", "-c", script, "sh"])
     write_file(remote + "/index", b"a")
     with open(mount.path + "/index", "rb") as file:
         mapping = mmap.mmap(file.fileno(), 1, prot=mmap.PROT_READ)
@@ -37,7 +40,7 @@ def check_promise():
     if IS_CRASH:
         os.kill(mount.process_id, signal.SIGKILL)
     else:
-        os.kill(list_children(mount.process.pid)[0], signal.SIGTERM)
+        os.kill(mount.process_id if HAS_SHELL else list_children(mount.process.pid)[0], signal.SIGTERM)
     time.sleep(2)
     if mount.process.poll() is None:
         os.kill(watchdog_id, signal.SIGCONT)
