@@ -4,6 +4,7 @@
 #include <sys/auxv.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdlib>
 #include <string>
 
@@ -32,10 +33,13 @@ int spawn_child_process(std::string_view process_name, const std::array<int, 3>&
     ::posix_spawn_file_actions_adddup2(&actions, mount_namespace, descriptor_count++);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, descriptor_count);
   ::posix_spawn_file_actions_addchdir_np(&actions, "/");
-  // Job control must not stop it together with the mount.
+  // Neither job control nor a service manager's signal to every process may stop it together with the mount.
+  sigset_t all_signals;
+  ::sigfillset(&all_signals);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  ::posix_spawnattr_setsigmask(&attributes, &all_signals);
+  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
   std::string name(process_name);
   const std::array<char*, 2> arguments{name.data(), nullptr};
   const int error_number =

@@ -1,12 +1,13 @@
 #include "mount/init_process.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
+
+#include "base/runtime/signals.h"
 
 namespace shoal {
 namespace {
@@ -44,9 +45,8 @@ Status fork_from_init_process() {
   sigset_t signals;
   ::sigemptyset(&signals);
   for (const int signal_number : {SIGCHLD, SIGTERM, SIGINT}) ::sigaddset(&signals, signal_number);
-  sigset_t former_mask;
-  ::pthread_sigmask(SIG_BLOCK, &signals, &former_mask);
-  const absl::Cleanup restore_mask = [&] { ::pthread_sigmask(SIG_SETMASK, &former_mask, nullptr); };
+  // Unlike process 1, the subreaper is not immune to other signals, and its death would end the container.
+  const BlockedSignalsScope blocked_signals;
   // Process 1 also inherits unrelated processes, which may never end. A subreaper inherits only the mount's.
   SHOAL_TRY(fork_and_wait(signals, /*waits_for_orphans=*/false));
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);

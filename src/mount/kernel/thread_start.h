@@ -6,13 +6,16 @@
 #include <thread>
 
 #include "base/common/units.h"
+#include "base/runtime/signals.h"
 
 namespace shoal {
 
 constexpr Duration kThreadStartRetryDelay = 10ms;
 
-// The result is not joinable if no thread can start.
+// The result is not joinable if no thread can start. The thread blocks every signal, because it may close the
+// descriptor that the handler of SIGTERM writes to.
 inline std::jthread try_start_thread(const std::function<void()>& body) {
+  const BlockedSignalsScope blocked_signals;
   try {
     return std::jthread(body);
   } catch (const std::system_error&) {

@@ -26,6 +26,8 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   SHOAL_CO_ASSIGN(SnapshotInode root, co_await reader.get_inode(reader.get_root_id()));
   client.describe_process(options.mount_point.string());
 
+  const Promise<Status> ended(loop);
+  loop.set_termination_handler([ended] { ended.set_value({}); });
   fuse_session* session = nullptr;
   fuse_buf buffer = {};
   // The file system ends first, because its unfinished operations reply when they are cancelled.
@@ -42,7 +44,6 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   SHOAL_CO_TRY(kernel.attach_device(descriptor, options.mount_point));
   SHOAL_CO_TRY(watchdog.start_process(descriptor, kernel.get_mount_point().device));
   file_system.attach_session(session);
-  const Promise<Status> ended(loop);
   const std::unique_ptr<DescriptorWatch> watch = loop.watch_descriptor(descriptor, [&] {
     do {
       const int size = fuse_session_receive_buf(session, &buffer);
@@ -62,7 +63,6 @@ Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& k
   };
   TaskScope supervisor;
   supervisor.spawn(supervise_watchdog());
-  loop.set_termination_handler([ended] { ended.set_value({}); });
   loop.get_logger().info("process {} serves a snapshot at {}", ::getpid(), options.mount_point.string());
   report_ready();
   const Status status = co_await ended.get_future();

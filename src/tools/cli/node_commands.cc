@@ -6,6 +6,7 @@
 #include "base/metrics/metrics_endpoint.h"
 #include "base/runtime/host_memory.h"
 #include "base/runtime/local_disk.h"
+#include "base/runtime/signals.h"
 #include "base/runtime/wait_for_release.h"
 #include "control/config/config_server.h"
 #include "control/node/revocation_service.h"
@@ -77,6 +78,7 @@ SocketThreadOptions make_socket_thread_options() {
 
 template <typename Server, typename Options>
 Status run_node(const NodeSettings& settings, Options options) {
+  ignore_unused_signals();
   spdlog::set_level(spdlog::level::from_str(settings.log_level));
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kServer));
   // A killed process holds its locks and its port until all its threads have exited.

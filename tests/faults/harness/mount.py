@@ -19,6 +19,14 @@ def _find_serving_process(process_id):
     return _find_serving_process(list_children(process_id)[-1])
 
 
+def list_watchdogs(process_id):
+    """Returns the watchdogs among the descendants of `process_id`."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        if b"watchdog" in read_file(f"/proc/{process_id}/comm"):
+            return [process_id]
+    return [watchdog_id for child_id in list_children(process_id) for watchdog_id in list_watchdogs(child_id)]
+
+
 class Mount:
     """Only a mount with allow_other can be partitioned, because the rules match a group id that is not the test's."""
 

@@ -8,7 +8,6 @@
 #include <sys/wait.h>
 
 #include <array>
-#include <csignal>
 #include <vector>
 
 #include "mount/kernel/node_paths.h"
@@ -68,10 +67,6 @@ FileDescriptor SentinelHolder::open_directory(const MountPoint& mount_point) {
 }
 
 int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id, bool skips_fsync) {
-  // The signal handlers use descriptors that this thread does not have.
-  sigset_t signals;
-  ::sigfillset(&signals);
-  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   const FileDescriptor close_requests(
       ::open(fmt::format("/proc/self/fd/{}", pipe_read_end_.get()).c_str(), O_RDONLY | O_CLOEXEC));
   const FileDescriptor mount_table = open_mount_table();

@@ -1,0 +1,24 @@
+// Signal masks and dispositions of processes that run until they are told to stop.
+#pragma once
+
+#include <csignal>
+
+namespace shoal {
+
+// Ignores each signal whose default action ends the process, except SIGTERM, SIGINT and those that report a
+// crash, such as SIGSEGV and SIGABRT. Call it before any handler is installed.
+void ignore_unused_signals();
+
+// While one exists, its thread blocks every signal. A new thread or process inherits that mask.
+class BlockedSignalsScope {
+ public:
+  BlockedSignalsScope();
+  BlockedSignalsScope(const BlockedSignalsScope&) = delete;
+  BlockedSignalsScope& operator=(const BlockedSignalsScope&) = delete;
+  ~BlockedSignalsScope();
+
+ private:
+  sigset_t previous_mask_{};
+};
+
+}  // namespace shoal
