@@ -57,7 +57,7 @@ check_with_clang_tidy() {
   configure_build "$directory" -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON && run_build "$directory" shoal_proto || return
   # clang-tidy prints the number of suppressed warnings in system headers even with --quiet.
   list_files "${sources[@]}" |
-    xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-19 --quiet -p "$directory" 2>&1 |
+    xargs -0 --max-args=1 --max-procs="$(get_job_count)" clang-tidy-22 --quiet -p "$directory" 2>&1 |
     sed --unbuffered -E '/^[0-9]+ warnings? generated\.$/d'
 }
 
