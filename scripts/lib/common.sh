@@ -59,10 +59,14 @@ run_build() {
   cmake --build "$1" --parallel "$(get_job_count)" --target "${@:2}"
 }
 
-# Builds the CMake targets "$@" in BUILD_DIRECTORY.
+# Builds the CMake targets "$@" in BUILD_DIRECTORY. Concurrent calls run in turn, since CMake and Ninja take no lock.
 build_targets() {
-  configure_build "$BUILD_DIRECTORY"
-  run_build "$BUILD_DIRECTORY" "$@"
+  mkdir -p "$BUILD_DIRECTORY"
+  {
+    flock 9
+    configure_build "$BUILD_DIRECTORY"
+    run_build "$BUILD_DIRECTORY" "$@"
+  } 9>"$BUILD_DIRECTORY/build.lock"
 }
 
 # Usage: run_tests DIRECTORY TIMEOUT_SECONDS CTEST_OPTION...
