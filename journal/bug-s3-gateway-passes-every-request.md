@@ -36,7 +36,7 @@ An overwrite needs quota for both versions, and an upload is stored twice on the
 | The whole key for `limit_conn` | nginx skips the limit for over 255 bytes, so it gets the key's end. The test has long keys |
 
 **Still open, from reading and without a test.** rclone reports `NoSuchBucket` if the mount dies after nginx's check of it.
-A file that is replaced between the computation of its ETag and nginx's `open` is sent whole, but with the earlier ETag; `If-Match` detects that only if its time is in a later second.
+A replaced file's ETag has [its own entry](bug-s3-download-has-etag-of-replaced-file.md).
 
 **Tests.** The finder's scripts share a helper now. `concurrent-s3-uploads-destroy-object` has long keys too, `s3-upload-changes-other-key.marker` accepts status 501, `s3-listing-never-ends` accepts it except in its new variant,
 and `s3-listing-is-empty-after-rmdir` overrides the client's variable, so that it still sends recursive listings.

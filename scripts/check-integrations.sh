@@ -2,7 +2,7 @@
 # Tests the documented configurations of Samba, rclone and nginx, and the alert rules with Prometheus.
 # Usage: scripts/check-integrations.sh [CHECK...]. The checks are samba, s3 and alerts, and the default is all.
 # It extracts those programs into build/integrations, because their Debian packages would start system services.
-# Build first. Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
+# Needs root. The check s3 needs micromamba, because Debian's rclone lacks `serve s3`.
 set -euo pipefail
 # shellcheck source=scripts/lib/common.sh
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
@@ -20,7 +20,8 @@ extract_package() {
 }
 
 (($# > 0)) || set -- samba s3 alerts
-install_packages run faults integrations
+"$REPOSITORY_ROOT/scripts/build.sh"
+install_packages faults integrations
 rm -rf "$PREFIX"
 mkdir -p "$PREFIX/lists/partial" "$PREFIX/cache"
 export PATH=$PREFIX/usr/sbin:$PREFIX/usr/bin:$PREFIX/rclone/bin:$PATH
@@ -40,7 +41,9 @@ for check; do
         s3-listing-{is-empty-after-rmdir,is-unsorted,never-ends{,.complete},omits-unreadable-directory{,.unsearchable}}
         s3-gateway-{denies-keys-after-mount-dies,hides-change-of-mount,reports-{checksum,time}-of-upload}
         s3-delete-{of-private-key-succeeds,removes-parent-directories}
-        s3-download-mixes-renamed-versions s3-rename-of-large-object-fails)
+        s3-download-mixes-renamed-versions s3-rename-of-large-object-fails s3-gateway-spins-after-change
+        s3-download-has-etag-of-replaced-file{,.unconditional} s3-deleted-prefix-blocks-key{,.removed}
+        s3-upload-blocks-other-bucket s3-suffix-range-has-type-of-error)
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge rclone=1.73
       install_packages s3-gateway
       extract_package nginx

@@ -110,21 +110,21 @@ def start_s3_gateway(bucket_parent, **rclone_variables):
     start_nginx()
 
 
-def serve_empty_bucket():
+def serve_empty_bucket(**rclone_variables):
     """Starts a cluster and an S3 gateway with the bucket `runs`, and returns its path on a second mount."""
     cluster = LocalCluster(3)
     gateway_mount, bucket = mount_gateway_volume(cluster), cluster.mount_volume() + "/buckets/runs"
     os.makedirs(bucket)
     os.chown(bucket, USER_ID, USER_ID)
-    start_s3_gateway(gateway_mount + "/buckets")
+    start_s3_gateway(gateway_mount + "/buckets", **rclone_variables)
     return bucket
 
 
-def send_s3_request(key, *options, payload_hash="UNSIGNED-PAYLOAD"):
-    """Returns (HTTP status, body) of one signed request to the bucket `runs`. The status is 0 if curl fails."""
+def send_s3_request(key, *options, payload_hash="UNSIGNED-PAYLOAD", bucket="runs"):
+    """Returns (HTTP status, body) of one signed request to `bucket`. The status is 0 if curl fails."""
     command = ["env", "-i", "curl", "-s", "--path-as-is", "-w", "%{http_code}", "--aws-sigv4", "aws:amz:us-east-1:s3"]
     command += ["-u", "ACCESS_KEY:SECRET_KEY", "-H", "x-amz-content-sha256: " + payload_hash, *options]
-    result = subprocess.run([*command, "http://127.0.0.1:9000/runs/" + key], stdout=subprocess.PIPE, timeout=120)
+    result = subprocess.run([*command, f"http://127.0.0.1:9000/{bucket}/{key}"], stdout=subprocess.PIPE, timeout=120)
     return 0 if result.returncode else int(result.stdout[-3:]), result.stdout[:-3]
 
 

@@ -24,8 +24,9 @@ REQUESTS = [
     ("directory", (), 404),
     ("directory/%C3%A9", ("-u", "ACCESS_KEY:WRONG_KEY"), 403),
     ("directory/%C3%A9", ("-H", "Authorization: none"), 403),
-    ("directory/%C3%A9", ("-H", 'If-Match: "other"'), 412),
-    ("directory/%C3%A9", ("-H", "If-Match: " + ETAG, "-r", "1-2"), 206),
+    ("directory/%C3%A9", ("-H", 'If-Match: "other"'), 501),
+    ("directory/%C3%A9", ("-H", "If-Match: " + ETAG, "-r", "1-2"), 501),
+    ("directory/%C3%A9", ("-r", "1-2"), 206),
     ("directory/%C3%A9", ("-H", "If-None-Match: " + ETAG), 304),
 ]
 
