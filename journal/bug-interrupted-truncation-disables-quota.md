@@ -15,7 +15,7 @@ An abandoned truncation therefore changes nothing visible, and one to a small si
 **Rejected, by reasoning.** Finishing the truncation later would let a call take effect after its timeout. Packing the joined holes into the record needs records without a bound on their size.
 
 **Costs.** The first write after such a truncation takes the commits that the truncation took. Until then the stale records stay in the index, at about 30 bytes each.
-Two concurrent truncations to different sizes, each with over 1,024 ranges on both sides, can restart each other's count.
+The single count of the first version let [concurrent truncations stall](bug-concurrent-truncations-never-finish.md).
 
 **Tests.** `interrupted-truncation-disables-quota`, which now includes the overwrites. It truncates in the middle of twice as many ranges, since a truncation to 0 can no longer stop halfway.
 `BlockMapTest` has the steps.

@@ -59,8 +59,10 @@ void insert_range(SetState& state, pb::Attributes& attributes, BlockRange range)
   pb::BlockMap& map = *attributes.mutable_block_map();
   if (range.begin == 0) return map.set_prefix_block_count(range.end);
   map.set_other_block_count(map.other_block_count() + (range.end - range.begin));
-  if (range.end <= map.counted_end_block())
-    map.set_counted_block_count(map.counted_block_count() + (range.end - range.begin));
+  for (pb::BlockMap::Counter& counter : *map.mutable_counters()) {
+    if (range.end <= counter.end_block())
+      counter.set_block_count(counter.block_count() + (range.end - range.begin));
+  }
   state.store.put(make_range_key(attributes.inode_id(), range.end), encode_integer(range.begin));
 }
 
@@ -68,8 +70,10 @@ void erase_range(SetState& state, pb::Attributes& attributes, BlockRange range) 
   pb::BlockMap& map = *attributes.mutable_block_map();
   if (range.begin == 0) return map.clear_prefix_block_count();
   map.set_other_block_count(map.other_block_count() - (range.end - range.begin));
-  if (range.end <= map.counted_end_block())
-    map.set_counted_block_count(map.counted_block_count() - (range.end - range.begin));
+  for (pb::BlockMap::Counter& counter : *map.mutable_counters()) {
+    if (range.end <= counter.end_block())
+      counter.set_block_count(counter.block_count() - (range.end - range.begin));
+  }
   state.store.remove(make_range_key(attributes.inode_id(), range.end));
 }
 
@@ -84,9 +88,13 @@ Status add_range(SetState& state, pb::Attributes& attributes, BlockRange added) 
   return {};
 }
 
-void reset_counted_blocks(pb::BlockMap& map) {
-  map.clear_counted_end_block();
-  map.clear_counted_block_count();
+// Returns the furthest counter that has not passed `end_block`, or a new one. No counter moves back, so each
+// step of the truncation with the greatest size brings it closer to its end, whatever the others do.
+pb::BlockMap::Counter& get_or_add_counter(pb::BlockMap& map, std::uint64_t end_block) {
+  for (pb::BlockMap::Counter& counter : *map.mutable_counters()) {
+    if (counter.end_block() <= end_block) return counter;
+  }
+  return *map.add_counters();
 }
 
 Result<bool> has_excess_ranges(SetState& state, const pb::Attributes& attributes, BlockRange blocks) {
@@ -171,21 +179,20 @@ Status limit_truncated_range_count(SetState& state, pb::Inode& inode, std::uint6
   if (!has_excess) return {};
 
   pb::BlockMap& map = *attributes.mutable_block_map();
-  if (map.counted_end_block() > end_block) reset_counted_blocks(map);
-  SHOAL_ASSIGN(
-      const std::vector<BlockRange> ranges,
-      list_ranges(state, attributes, {map.counted_end_block() + 1, end_block}, kMaxChangedRangeCount));
+  pb::BlockMap::Counter& counter = get_or_add_counter(map, end_block);
+  SHOAL_ASSIGN(const std::vector<BlockRange> ranges,
+               list_ranges(state, attributes, {counter.end_block() + 1, end_block}, kMaxChangedRangeCount));
   for (const BlockRange& range : ranges) {
     if (range.begin == 0 || range.end > end_block) continue;
-    map.set_counted_end_block(range.end);
-    map.set_counted_block_count(map.counted_block_count() + (range.end - range.begin));
+    counter.set_end_block(range.end);
+    counter.set_block_count(counter.block_count() + (range.end - range.begin));
   }
   if (ranges.size() == kMaxChangedRangeCount) {
     put_inode(state, inode);
     return ErrorCode::kBlocked;
   }
-  map.set_other_block_count(map.counted_block_count());
-  reset_counted_blocks(map);
+  map.set_other_block_count(counter.block_count());
+  map.clear_counters();
   map.set_stale_end_block(end_block + 1);
   if (!ranges.empty() && ranges.back().end > end_block) {
     if (ranges.back().begin == 0) map.clear_prefix_block_count();

@@ -46,6 +46,11 @@ class BlockMapTest : public testing::Test {
     return set_.call("set_attributes {{ inode_id: {} size: {} }}", inode_id_, size).get_code();
   }
 
+  // Runs one step of a truncation that keeps `count` ranges of add_ranges.
+  ErrorCode keep_ranges(std::uint64_t count) {
+    return truncate_file(kChunkSize + 2 * count * kFileBlockSize);
+  }
+
   ErrorCode reserve_block(std::uint64_t offset) {
     return set_
         .call("reserve_chunks {{ inode_id: {} end_index: {} written_range {{ begin: {} end: {} }} }}",
@@ -100,6 +105,31 @@ TEST_F(BlockMapTest, UnfinishedTruncationCountsNoHoleAndEveryWrite) {
   EXPECT_EQ(get_stored_size(get_attributes()), stored_size + kFileBlockSize);
   ASSERT_EQ(truncate_file(size), ErrorCode::kOk);
   EXPECT_EQ(get_stored_size(get_attributes()), (kept_count + 1) * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, TruncationKeepsTheProgressOfAGreaterOne) {
+  add_ranges(5 * kMaxChangedRangeCount);
+  const std::uint64_t kept_count = 3 * kMaxChangedRangeCount + 10;
+  for (int step = 0; step < 3; ++step) ASSERT_EQ(keep_ranges(kept_count), ErrorCode::kBlocked);
+  ASSERT_EQ(keep_ranges(kMaxChangedRangeCount + 10), ErrorCode::kBlocked);
+  ASSERT_EQ(reserve_block(kChunkSize + kFileBlockSize), ErrorCode::kOk);
+  ASSERT_EQ(keep_ranges(kept_count), ErrorCode::kOk);
+  EXPECT_EQ(get_stored_size(get_attributes()), (kept_count + 1) * kFileBlockSize);
+}
+
+TEST_F(BlockMapTest, AlternatingTruncationsAllFinish) {
+  constexpr std::uint64_t kMaxStepCount = 7;
+  add_ranges(kMaxStepCount * kMaxChangedRangeCount);
+  const std::uint64_t least_count = kMaxChangedRangeCount + 10;
+  std::vector<std::uint64_t> kept_counts = {3 * least_count, 5 * least_count, least_count};
+  // An abandoned truncation has passed the least size.
+  for (int step = 0; step < 2; ++step) ASSERT_EQ(keep_ranges(4 * least_count), ErrorCode::kBlocked);
+  ASSERT_EQ(keep_ranges(least_count), ErrorCode::kBlocked);
+  ASSERT_EQ(reserve_block(kChunkSize + kFileBlockSize), ErrorCode::kOk);
+  for (std::uint64_t step = 0; step < kMaxStepCount; ++step)
+    std::erase_if(kept_counts, [&](std::uint64_t count) { return keep_ranges(count) == ErrorCode::kOk; });
+  EXPECT_THAT(kept_counts, IsEmpty());
+  EXPECT_EQ(get_stored_size(get_attributes()), (least_count + 1) * kFileBlockSize);
 }
 
 TEST_F(BlockMapTest, TruncationCutsTheRangeAtTheNewSize) {
