@@ -6,6 +6,9 @@ Found by a model that tested the mount independently (`other-fstab-exposes-volum
 
 **Fix.** The helper reads the table that mount(8) has read: it takes `-T` and `--fstab` from the command line that it already parsed for `-o`. A pipe cannot be read twice, so it is an error.
 
+**Two more triggers.** A second model found that the helper also missed the line with `--target-prefix`, which changes the mount point, and in any but the last of several `--fstab` (`other-fstab-line-exposes-volume`).
+The helper refuses both, also for a line without such options.
+
 **Limit.** Another program that calls the helper through libmount can still withhold options.
 
-**Test.** `MountHelperTest.OptionsOfAnotherFstabAreAppliedOrRefused`.
+**Tests.** `MountHelperTest.OptionsOfAnotherFstabAreAppliedOrRefused`, and `mount/other-fstab-line-exposes-volume` with its variant `two-tables`.
