@@ -17,6 +17,18 @@ Running and later calls give `-EIO`.
 
 **Rejected on paper.** A handler of `atexit` would also run without that cleanup, and fail the `shoal_close` of an application's later exit handler, which works today.
 
-**Limits.** A client that has failed earlier keeps its other threads. An application's thread that is loading a credential in `shoal_connect` is not stopped either.
+**Limits.** A client that has failed earlier keeps its other threads. OpenSSL does not support the end of a thread that has used it during its cleanup, and `shoal_connect` uses it on the caller's thread.
 
 **Test.** `durability/loaded-library-crashes-at-exit`.
+
+## During `shoal_connect`
+
+Found by a model that tested those fixes independently (`connect-during-exit-crashes`): 18 of 60 runs died in `exit`, and a `shoal_connect` after the cleanup gave `-EINVAL`.
+
+**Cause.** The caller's thread loads the credential and frees the client, and the handler stopped only the clients' own threads.
+
+**Fix.** Both steps hold a shared lock, for which the handler waits. Once it has begun, `shoal_connect` gives `-EIO`, and no client is freed. So such an `exit` waits for a credential that is being read, but not for a server.
+
+**Rejected on paper.** Loading the credential on the client's loop would move OpenSSL's first allocations to a new thread, for which the check of free memory was not sized.
+
+**Test.** `durability/connect-during-exit-crashes`.

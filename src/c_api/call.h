@@ -83,6 +83,8 @@ struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the
   // A failed client is never freed: its state may be inconsistent, and its stopped threads refer to it.
   struct Deleter {
     void operator()(shoal_client* client) const {
+      const auto cleanup_lock = shoal::c_api::delay_openssl_cleanup();
+      if (!cleanup_lock) return;  // The exit handler fails the client.
       shoal::c_api::unregister_client(client);
       if (client->thread.stop_loop()) delete client;
     }
@@ -103,6 +105,8 @@ struct shoal_client {  // NOLINT(readability-identifier-naming): declared in the
   }
 
   shoal::c_api::LoopThread thread;
+  // `connection` takes it over. Until then it is here, so that only Deleter can free it.
+  std::optional<shoal::TlsContext> tls_context;
   std::unique_ptr<shoal::c_api::Connection> connection;
   std::atomic<std::size_t> open_handle_count = 0;
   std::atomic<bool> may_buffer_writes = false;  // A file has been opened with SHOAL_O_WRITE_BEHIND.

@@ -9,8 +9,10 @@
 namespace shoal::c_api {
 namespace {
 
+std::shared_mutex cleanup_mutex;
+std::atomic<bool> has_cleanup_begun = false;
 std::mutex clients_mutex;
-// A child of fork has none of the clients' threads, and can inherit a locked clients_mutex.
+// A child of fork has none of the clients' threads, and can inherit locked mutexes.
 std::atomic<pid_t> registering_process_id = 0;
 
 std::set<shoal_client*>& get_clients() {
@@ -27,7 +29,9 @@ void stop_threads(shoal_client* client) {
 }
 
 void stop_clients() {
+  has_cleanup_begun = true;
   if (registering_process_id != ::getpid()) return;
+  const std::lock_guard cleanup_lock(cleanup_mutex);
   const std::scoped_lock lock(clients_mutex);
   for (shoal_client* client : get_clients()) {
     const int result =
@@ -43,8 +47,16 @@ void stop_clients() {
 
 }  // namespace
 
-void register_client(shoal_client* client) {
+std::shared_lock<std::shared_mutex> delay_openssl_cleanup() {
   registering_process_id = ::getpid();
+  // cleanup_mutex prefers shared locks, so repeated calls could otherwise starve stop_clients.
+  if (has_cleanup_begun) return {};
+  std::shared_lock lock(cleanup_mutex);
+  if (has_cleanup_begun) lock.unlock();
+  return lock;
+}
+
+void register_client(shoal_client* client) {
   const std::scoped_lock lock(clients_mutex);
   get_clients().insert(client);
 }

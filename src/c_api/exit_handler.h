@@ -3,10 +3,15 @@
 // Thread safety: any thread may call these functions.
 #pragma once
 
+#include <shared_mutex>
+
 #include "shoal/shoal.h"
 
 namespace shoal::c_api {
 
+// An application's thread holds this lock while it uses OpenSSL, and while it registers or frees a client.
+// The result owns no lock if the cleanup has begun.
+[[nodiscard]] std::shared_lock<std::shared_mutex> delay_openssl_cleanup();
 void register_client(shoal_client* client);
 // Call it before the client's loop is stopped.
 void unregister_client(shoal_client* client);

@@ -21,11 +21,11 @@ void require_tls_initialization_memory() {
   ::munmap(memory, kTlsInitializationBytes);
 }
 
-Task<Status> open_connection(shoal_client& handle, TlsContext tls_context,
-                             const std::filesystem::path& settings_path, const ClientSettings& settings,
-                             Caller identity, Duration timeout) {
-  handle.connection = std::make_unique<Connection>(handle.thread.get_loop(), std::move(tls_context),
-                                                   settings_path, settings, std::move(identity));
+Task<Status> open_connection(shoal_client& handle, const std::filesystem::path& settings_path,
+                             const ClientSettings& settings, Caller identity, Duration timeout) {
+  handle.connection =
+      std::make_unique<Connection>(handle.thread.get_loop(), *std::exchange(handle.tls_context, {}),
+                                   settings_path, settings, std::move(identity));
   handle.connection->client.describe_process();
   const Status status = co_await handle.connection->client.connect(timeout);
   if (!status) handle.connection.reset();
@@ -46,14 +46,20 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
     const std::filesystem::path settings_path = std::filesystem::absolute(config_path);
-    require_tls_initialization_memory();
-    SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
-    SHOAL_ASSIGN(const Caller identity, get_process_identity(tls_context.get_role()));
-    std::unique_ptr<shoal_client, shoal_client::Deleter> handle(new shoal_client);
-    register_client(handle.get());
-    SHOAL_TRY(handle->thread.run_task([&] {
-      return open_connection(*handle, tls_context, settings_path, settings, identity, timeout_ms * 1ms);
-    }));
+    std::unique_ptr<shoal_client, shoal_client::Deleter> handle;
+    Caller identity;
+    {
+      const auto cleanup_lock = delay_openssl_cleanup();
+      if (!cleanup_lock) return Error{ErrorCode::kIo, "OpenSSL has been cleaned up"};
+      require_tls_initialization_memory();
+      SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
+      SHOAL_ASSIGN(identity, get_process_identity(tls_context.get_role()));
+      handle.reset(new shoal_client);
+      handle->tls_context = tls_context;
+      register_client(handle.get());
+    }
+    SHOAL_TRY(handle->thread.run_task(
+        [&] { return open_connection(*handle, settings_path, settings, identity, timeout_ms * 1ms); }));
     *client = handle.release();
     return {};
   });
