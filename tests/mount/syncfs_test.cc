@@ -74,7 +74,8 @@ TEST_P(SyncfsTest, SavesEveryOpenFile) {
   const pid_t process_id = get_mount_process(first_);
   const FileDescriptor root = open_file(first_, O_RDONLY);
   const std::array files{open_file(first_ / "0", O_CREAT | O_WRONLY),
-                         open_file(first_ / "1", O_CREAT | O_RDWR)};
+                         open_file(first_ / "1", O_CREAT | O_WRONLY),
+                         open_file(first_ / "2", O_CREAT | O_RDWR)};
   for (const std::string& content : {generate_content(content_.size(), 1), content_}) {
     ASSERT_EQ(get_errno(::syncfs(root.get())), 0);
     for (const FileDescriptor& file : files) write_records(file, content);
@@ -84,7 +85,7 @@ TEST_P(SyncfsTest, SavesEveryOpenFile) {
   const FileDescriptor empty = open_file(first_ / "empty", O_CREAT | O_WRONLY);
   ASSERT_EQ(get_errno(::syncfs(root.get())), 0);
   kill_mount(process_id);
-  for (const char* name : {"0", "1", "log"}) EXPECT_TRUE(read_file(second_ / name) == content_) << name;
+  for (const char* name : {"0", "1", "2", "log"}) EXPECT_TRUE(read_file(second_ / name) == content_) << name;
   EXPECT_EQ(read_file(second_ / "empty"), "");
 }
 
@@ -201,7 +202,9 @@ TEST_P(SyncfsTest, ReportsLostStoresAfterTheLastClose) {
 
 TEST_P(SyncfsTest, UnmountSucceedsJustAfterTheLastClose) {
   if (::geteuid() != 0) GTEST_SKIP() << "the test requires root";
+  // Only the write-only file is buffered.
   write_records(open_file(first_ / "file", O_CREAT | O_RDWR), content_);
+  write_records(open_file(first_ / "output", O_CREAT | O_WRONLY), content_);
   ASSERT_EQ(get_errno(::umount(first_.c_str())), 0);
   wait_for_process_end(get_mount_process(first_));
 }
@@ -214,6 +217,9 @@ TEST_P(SyncfsTest, SentinelCausesNoEventInTheRoot) {
       0);
   const FileDescriptor file = open_file(first_ / "directory/file", O_CREAT | O_RDWR);
   write_records(file, content_);
+  // Only the write-only file is buffered.
+  const FileDescriptor output = open_file(first_ / "directory/output", O_CREAT | O_WRONLY);
+  write_records(output, content_);
   ASSERT_EQ(get_errno(::syncfs(file.get())), 0);
   std::array<char, kPageSize> buffer{};
   EXPECT_EQ(get_errno(::read(events.get(), buffer.data(), buffer.size())), EAGAIN);
