@@ -7,7 +7,7 @@ Found by a model that tested the mount independently (`second-walk-gives-old-dir
 
 **Fix.** That walk counts only if it cannot depend on who makes it. It follows no magic link. If the caller has another root, the kernel confines it to that root or to the starting directory. Any refusal means exact times.
 
-**Cost.** A container's `stat` by a relative path that leaves its starting directory polls every set for each busy wide directory on that path, and waits while a set is down.
+**Cost.** A container's `stat` by a relative path that the kernel cannot confine polls every set for each busy wide directory on that path, and waits while a set is down.
 
 **Rejected on paper.** Without the second walk, `stat` of every file in a busy wide directory would do so, which breaks the promise for an outage of one set.
 

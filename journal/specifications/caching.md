@@ -103,7 +103,7 @@ For these callers every permission check may be a `stat`, so each path waits for
 - A caller that the mount [may not trace](../../docs/mount.md#permission-to-trace), as one outside its PID namespace. Mount as root on the host to avoid that.
 - A 32-bit call, or one through `io_uring`.
 - A `stat` whose target is on another file system, such as overlayfs.
-- A `stat` whose path has a magic link of `/proc`. For a caller with another root directory or mount namespace, also one whose relative path leaves its starting directory.
+- A `stat` whose path has a magic link of `/proc`. For a caller with another root directory or mount namespace, also one whose relative path has an absolute link, or leaves the directory that its leading `..` components reach. Those components may not cross a mount point or start at a root directory.
 
 ### Names of waiting threads
 

@@ -75,6 +75,26 @@ FileDescriptor open_path(const FileDescriptor& start, const std::filesystem::pat
       static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
 }
 
+// Applies the leading ".." components of `path` to `start`, and removes them. Returns false if one of them
+// fails, crosses a mount point or starts at a root directory, where its result depends on the process.
+bool resolve_leading_parents(pid_t thread_id, FileDescriptor& start, std::filesystem::path& path) {
+  std::filesystem::path remaining_path;
+  for (const std::filesystem::path& component : path) {
+    if (component != ".." || !remaining_path.empty()) {
+      remaining_path /= component;
+      continue;
+    }
+    const FileId start_id = get_file_id(start.get(), "");
+    const FileId caller_root_id = get_file_id(open_start_directory(thread_id, AT_FDCWD, "/").get(), "");
+    if (caller_root_id == FileId() || start_id == caller_root_id || start_id == get_file_id(AT_FDCWD, "/"))
+      return false;
+    start = open_path(start, component, /*flags=*/0, RESOLVE_NO_XDEV);
+    if (start.get() < 0) return false;
+  }
+  path = remaining_path;
+  return true;
+}
+
 FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
                            int flags, std::uint64_t resolve_flags = 0) {
   const FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
@@ -122,11 +142,15 @@ std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
 
 std::optional<FileId> resolve_exact_caller_path(pid_t thread_id, int directory_descriptor,
                                                 const std::filesystem::path& path, int flags) {
-  const FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
-  if (path.empty()) return get_file_id(start.get(), "");
+  FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
+  std::filesystem::path remaining_path = path;
   std::uint64_t resolve_flags = RESOLVE_NO_MAGICLINKS;
-  if (!has_same_root(thread_id)) resolve_flags |= path.is_absolute() ? RESOLVE_IN_ROOT : RESOLVE_BENEATH;
-  const FileDescriptor target = open_path(start, path, flags, resolve_flags);
+  if (!path.empty() && !has_same_root(thread_id)) {
+    resolve_flags |= path.is_absolute() ? RESOLVE_IN_ROOT : RESOLVE_BENEATH;
+    if (!resolve_leading_parents(thread_id, start, remaining_path)) return std::nullopt;
+  }
+  if (remaining_path.empty()) return get_file_id(start.get(), "");
+  const FileDescriptor target = open_path(start, remaining_path, flags, resolve_flags);
   if (target.get() < 0 && (errno == EXDEV || errno == ELOOP || errno == EAGAIN)) return std::nullopt;
   return get_file_id(target.get(), "");
 }
