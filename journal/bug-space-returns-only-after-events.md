@@ -16,7 +16,9 @@ The second version copied nothing on a nearly full set. The variant `undo-window
 The third copied without a limit unless a listed snapshot had the chunk.
 
 **Not fixed.** Under a permanent undo window or schedule, a chunk of which more than an eighth is live keeps its dead bytes, as does one that is truncated under a schedule on a nearly full set.
-The count of copies is in the leader's memory, so each new leader may take one more eighth. Projects share the limit, so one with a long window can delay the others' copies.
+The count of copies is in the leader's memory, so each new leader may take one more eighth. A model that tested the core independently filled a set with nine restarts (`failovers-under-undo-window-fill-set`, an expected failure).
+A new leader could copy nothing until the horizon has passed the start of its term. That was rejected by reasoning: if leaders change once in each window, the truncated bytes would never return. The count belongs in the replicated state.
+Projects share the limit, so one with a long window can delay the others' copies.
 Replacing the blob without a version, once no history needs its dead bytes, would need no limit. It changes how a log entry applies, and was not attempted.
 
 **Cost.** On a nearly full set, truncated bytes can take several windows to return. A nearly full set scans its inodes and chunks continually, with pauses of 15 s. On other sets, such dead bytes stay until they are needed.

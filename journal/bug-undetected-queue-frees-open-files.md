@@ -28,6 +28,8 @@ The test's minimum retransmission timeout of 100 s may be it. The variant now ke
 **Costs.** After a change of leader or a late request, a set that receives no further request frees unlinked files after 68 s instead of 34 s. A call waits that long at a quota. A write to another, full set
 that needs their chunks gives `ENOSPC` after 40 s. While eight handshakes stall, for whatever reason, no such file is freed by its grace period, and a dead client's locks and leases last up to 2 minutes. A peer that keeps opening connections without a handshake keeps the unlinked files of a set until it has steady requests, and one saturated client does so on a quiet set.
 
+That breaks the promised 34 s and 40 s, so `storage/quiet-leader-keeps-unlinked-file` is an expected failure. The documents first stated 70 s instead, and have the promises again.
+
 **Tests.** `stress/undetected-queue-frees-open-files` forces the case by killing the leader. It and its variants `.connects` and `.datagrams` lost all 20 files before the fix.
 The three earlier tests have no marker now, and `overload-frees-open-files` also checks the locks.
 
@@ -35,7 +37,7 @@ The three earlier tests have no marker now, and `overload-frees-open-files` also
 
 Two sessions with a slow link [made a quiet set count as overloaded](bug-slow-clients-delay-recall.md), so a dead client's lock lasted up to 4 minutes. Unless eight sessions are late, a delay now counts at most as the time since the last timely request.
 A client that waits for the lock sends such requests (`stress/slow-clients-keep-lock-of-dead-client`). The longer timeout also ends 34 s after the queue.
-The cost: up to seven sessions behind a link that delays them for over 12 s can lose their locks beside a timely client, as cut-off ones do.
+A late session's own locks [are exempt](bug-slow-clients-lose-locks.md).
 Counting a delay as far as it kept its own session silent was tried first, and failed 1 of 8 runs, probably because TCP starved one of the two sessions for over 3 s.
 
 Until the first of them, the leader cannot tell that link from its own queue, so the variant `.quiet` is an expected failure. An overload still keeps unlinked files beside timely requests, since the slow link may be their holders'.

@@ -81,7 +81,7 @@ A client's load on a set falls while that set answers late, so the set recovers 
 | A direct renewal beside a relayed one | None for 2 s, if the set's last direct answer took 0.3 s | |
 
 A client's request states when it should arrive, on the leader's clock, and for a successor in the set's wall time. If most requests of several sessions are 150 ms late for 0.3 s, the leader has a *queue*, and does not hand over as `unreachable` unless no byte of a client has arrived for 2 s.
-If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence. A delay counts at most as the time since the last timely request unless, for locks, eight sessions have been late. The overload ends after 8 timely requests, or 15 s without a late one. A lock's timeout is 15 s again 34 s after the last delay of over 3 s.
+If they are 1 s late for 2 s, it is *overloaded*: its set is `degraded`, and a lock's timeout is 3 s and four times the longest delay during its holder's silence, from 15 s to 4 minutes. No page lease or write lease ends for a shorter silence. A delay counts at most as the time since the last timely request unless, for locks, eight sessions or the holder's own have been late. The overload ends after 8 timely requests, or 15 s without a late one. A lock's timeout is 15 s again 34 s after its last delay of over 3 s, or at the first timely request of a term that has had no late request and no eight stalled handshakes.
 
 A queue can hold only handshakes and the data of closed connections, so that the leader receives no request. Only a timely request proves that there is no queue. A term begins without that proof, and a late request revokes it.
 

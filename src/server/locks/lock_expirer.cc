@@ -20,6 +20,10 @@ Duration compute_lock_timeout(Duration queue_delay) {
   return std::max(compute_queued_renewal_interval(queue_delay), kFileLockTimeout);
 }
 
+std::uint64_t parse_session_id(std::string_view key) {
+  return read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));
+}
+
 }  // namespace
 
 LockExpirer::Renewal::Renewal(LockExpirer& expirer, const pb::SetRequest& request)
@@ -44,22 +48,27 @@ Task<> LockExpirer::scan_periodically() {
 bool LockExpirer::is_renewal_delayed(std::string_view key, MonotonicTime start_time, const Scan& scan) const {
   if (scan.unrecorded_slots.contains(get_slot(read_big_endian<InodeId>(key, 1)))) return true;
   // Unanswered renewals can fill a connection, so they also delay those of the session's other files.
-  const auto session_id = read_big_endian<std::uint64_t>(key, 1 + sizeof(InodeId));
+  const std::uint64_t session_id = parse_session_id(key);
   const auto oldest = pending_renewals_.lower_bound({session_id, MonotonicTime::min()});
   return oldest != pending_renewals_.end() && *oldest <= std::pair(session_id, start_time);
 }
 
 LockExpirer::Observation LockExpirer::observe_record(std::string_view key, const pb::HeldFileLocks& record,
                                                      const Scan& scan) {
-  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms,
-                      compute_lock_timeout(scan.queue_delay)};
+  const Duration queue_delay = overload_.is_session_late(parse_session_id(key))
+                                   ? scan.queue_delays.of_late_sessions
+                                   : scan.queue_delays.shared;
+  Observation current{record.renewed_at(), context_.loop.now(), record.silence_ms() * 1ms, queue_delay,
+                      compute_lock_timeout(queue_delay)};
+  if (current.timeout > kFileLockTimeout) current.queue_time = current.time;
   if (scan.renewed_keys.contains(std::string(key))) {
     current.silence = {};
   } else if (const auto last = scan.previous_observations.find(std::string(key));
              last != scan.previous_observations.end() && last->second.renewed_at == current.renewed_at) {
     current.silence = last->second.silence;
+    current.queue_time = std::max(current.queue_time, last->second.queue_time);
     // A live holder has reconnected by the end of this period, however long the queue was.
-    if (current.time < last_queue_time_ + kOrphanGracePeriod)
+    if (current.time < current.queue_time + kOrphanGracePeriod && !overload_.is_queue_disproved())
       current.timeout = std::max(current.timeout, last->second.timeout);
     if (!is_renewal_delayed(key, last->second.time, scan))
       current.silence += std::min(current.time - last->second.time, kMaxCountedInterval);
@@ -72,8 +81,7 @@ LockExpirer::Observation LockExpirer::observe_record(std::string_view key, const
 Task<> LockExpirer::scan_records() {
   Scan scan{.previous_observations = std::exchange(observations_, {}),
             .renewed_keys = std::exchange(renewed_keys_, {}),
-            .queue_delay = overload_.take_max_delay()};
-  if (compute_lock_timeout(scan.queue_delay) > kFileLockTimeout) last_queue_time_ = context_.loop.now();
+            .queue_delays = overload_.take_max_delays()};
   for (const auto& [epoch, slots] : find_unrecorded_slots(context_)) scan.unrecorded_slots.add(slots);
   for (std::optional<std::string> cursor = ""; cursor;) {
     pb::SetCommand silences;
@@ -84,7 +92,7 @@ Task<> LockExpirer::scan_records() {
       const Observation observation = observe_record(key, record, scan);
       const Duration silence = observation.silence;
       // A successor would compare a logged silence with kFileLockTimeout.
-      const Duration logged_silence = silence - scan.queue_delay;
+      const Duration logged_silence = silence - observation.queue_delay;
       const bool may_log_silence = !record.locks().empty() && observation.timeout == kFileLockTimeout;
       if (silence >= (record.locks().empty() ? kRetryRetention : observation.timeout)) {
         expiry.mutable_expire_file_locks()->add_keys(std::string(key));

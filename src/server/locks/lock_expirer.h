@@ -41,7 +41,9 @@ class LockExpirer {
     Timestamp renewed_at = 0;
     MonotonicTime time;
     Duration silence{};
-    Duration timeout{};  // For the longest queue during `silence`.
+    Duration queue_delay{};
+    Duration timeout{};                               // For the longest queue during `silence`.
+    MonotonicTime queue_time = MonotonicTime::min();  // The last scan at which a queue raised `timeout`.
   };
   using ObservationMap = absl::flat_hash_map<std::string, Observation>;
 
@@ -49,7 +51,7 @@ class LockExpirer {
     ObservationMap previous_observations;
     absl::flat_hash_set<std::string> renewed_keys;
     SlotSet unrecorded_slots;
-    Duration queue_delay{};
+    OverloadDetector::QueueDelays queue_delays;
   };
 
   Task<> scan_periodically();
@@ -62,8 +64,6 @@ class LockExpirer {
   LeaderContext& context_;
   OverloadDetector& overload_;
   ObservationMap observations_;
-  MonotonicTime last_queue_time_ =
-      MonotonicTime::min();                        // The last scan at which a queue raised the timeout.
   absl::flat_hash_set<std::string> renewed_keys_;  // Since the start of the last scan.
   PendingRenewalSet pending_renewals_;
   TaskScope tasks_;

@@ -56,6 +56,7 @@ void OverloadDetector::record_request(const pb::SetRequest& request, const std::
     last_timely_time_ = now;
     unverified_time_.reset();
   }
+  if (!is_timely || measure_handshake_delay() > 0s) has_measured_delay_ = true;
   // The transfer of bulk content is no delay.
   if (has_bulk_content(payloads)) return;
   const Duration delay = has_own_clock ? measured_delay : std::min(measured_delay, now - start_time_);
@@ -98,12 +99,16 @@ Duration OverloadDetector::compute_shared_delay(Duration request_delay) const {
   return std::min(std::max(request_delay, now - last_expected_time_), now - last_timely_time_);
 }
 
-Duration OverloadDetector::take_max_delay() {
+OverloadDetector::QueueDelays OverloadDetector::take_max_delays() {
   const Duration request_delay = std::exchange(max_delay_, {});
-  const Duration max_delay = overload_.get_session_count() < kMinQueuedClientCount
-                                 ? compute_shared_delay(request_delay)
-                                 : std::max(request_delay, context_.loop.now() - last_expected_time_);
-  return std::max(has_sign_of_queue() ? max_delay : Duration::zero(), measure_handshake_delay());
+  const Duration handshake_delay = measure_handshake_delay();
+  if (handshake_delay > 0s) has_measured_delay_ = true;
+  if (!has_sign_of_queue()) return {.shared = handshake_delay, .of_late_sessions = handshake_delay};
+  const Duration max_delay = std::max(request_delay, context_.loop.now() - last_expected_time_);
+  const Duration shared_delay =
+      overload_.get_session_count() < kMinQueuedClientCount ? compute_shared_delay(request_delay) : max_delay;
+  return {.shared = std::max(shared_delay, handshake_delay),
+          .of_late_sessions = std::max(max_delay, handshake_delay)};
 }
 
 Duration OverloadDetector::get_max_live_silence() const {

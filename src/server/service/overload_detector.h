@@ -17,6 +17,11 @@ Duration compute_queued_renewal_interval(Duration queue_delay);
 
 class OverloadDetector {
  public:
+  struct QueueDelays {
+    Duration shared{};            // It applies to every session.
+    Duration of_late_sessions{};  // It includes a queue that only they pass. See is_session_late.
+  };
+
   OverloadDetector(const LeaderContext& context, const Transport& transport);
 
   // Call it when `request` arrives.
@@ -28,10 +33,16 @@ class OverloadDetector {
   // True while a live client's renewal may be in a queue, even if nothing shows one. It is for decisions
   // whose postponement costs only space.
   [[nodiscard]] bool may_delay_renewals() const;
-  // Returns the longest delay in the shared queue since the previous call, or 0 if nothing shows a
-  // queue. Without any request, the queue may hold only handshakes and probes, so the time since the last one
-  // is added.
-  Duration take_max_delay();
+  // Returns the longest delays since the previous call, or 0 if nothing shows a queue. Without any request,
+  // the queue may hold only handshakes and probes, so the time since the last one is added.
+  QueueDelays take_max_delays();
+  // True if the session is among the first ones with a late request in the latest period of such requests.
+  [[nodiscard]] bool is_session_late(std::uint64_t session_id) const {
+    return overload_.has_session(session_id);
+  }
+  // True if all delays that this term has reported were presumed from a few stalled handshakes, and a timely
+  // request has disproved them.
+  [[nodiscard]] bool is_queue_disproved() const { return !unverified_time_ && !has_measured_delay_; }
   // Returns for how long the shared queue can keep a live client silent, or 0 if nothing shows a queue. Apply
   // the greatest result during a silence, since a client reconnects only some time after the queue has
   // drained.
@@ -53,6 +64,7 @@ class OverloadDetector {
     [[nodiscard]] bool is_confirmed(MonotonicTime now) const;
     [[nodiscard]] Duration get_peak_delay() const { return peak_delay_; }
     [[nodiscard]] int get_session_count() const { return static_cast<int>(session_ids_.size()); }
+    [[nodiscard]] bool has_session(std::uint64_t id) const { return session_ids_.contains(id); }
 
    private:
     [[nodiscard]] bool has_ended(MonotonicTime now) const;
@@ -85,7 +97,8 @@ class OverloadDetector {
   MonotonicTime last_timely_time_ = start_time_;  // When the last request arrived that was not late.
   // The start of the term or the last late request. Absent if a timely request has followed.
   std::optional<MonotonicTime> unverified_time_ = start_time_;
-  bool was_overloaded_ = false;  // At unverified_time_.
+  bool was_overloaded_ = false;      // At unverified_time_.
+  bool has_measured_delay_ = false;  // Of a request or of several clients' handshakes, in this term.
 };
 
 }  // namespace shoal
