@@ -14,12 +14,8 @@ std::atomic<bool> has_cleanup_begun = false;
 std::mutex clients_mutex;
 // A child of fork has none of the clients' threads, and can inherit locked mutexes.
 std::atomic<pid_t> registering_process_id = 0;
-
-std::set<shoal_client*>& get_clients() {
-  // OpenSSL's exit handler follows the library's destructors.
-  static auto* const clients = new std::set<shoal_client*>;
-  return *clients;
-}
+// OpenSSL's exit handler follows the library's destructors.
+[[clang::no_destroy]] std::set<shoal_client*> clients;
 
 // The transport's destructor joins every other thread of the client. The loop never continues, and a failed
 // client is never freed, so nothing uses the transport again.
@@ -33,7 +29,7 @@ void stop_clients() {
   if (registering_process_id != ::getpid()) return;
   const std::lock_guard cleanup_lock(cleanup_mutex);
   const std::scoped_lock lock(clients_mutex);
-  for (shoal_client* client : get_clients()) {
+  for (shoal_client* client : clients) {
     const int result =
         run_call([client] { return client->thread.post_callback([client] { stop_threads(client); }); });
     if (result == 0) client->thread.wait_until_stopped();
@@ -58,12 +54,12 @@ std::shared_lock<std::shared_mutex> delay_openssl_cleanup() {
 
 void register_client(shoal_client* client) {
   const std::scoped_lock lock(clients_mutex);
-  get_clients().insert(client);
+  clients.insert(client);
 }
 
 void unregister_client(shoal_client* client) {
   const std::scoped_lock lock(clients_mutex);
-  get_clients().erase(client);
+  clients.erase(client);
 }
 
 }  // namespace shoal::c_api

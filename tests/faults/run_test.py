@@ -26,7 +26,8 @@ class VerdictTest(unittest.TestCase):
     def test_every_marker_has_a_test(self):
         names = set()
         for script in SUITE_DIRECTORY.glob("*/*-*.py"):
-            names |= {script.stem, f"{script.stem}.{read_properties(script).get('variant')}"}
+            variants = read_properties(script).get("variant", "").split(",")
+            names |= {script.stem, *(f"{script.stem}.{variant}" for variant in variants)}
         self.assertEqual({path.name for path in SUITE_DIRECTORY.glob("expected_failures/*")} - names, set())
 
 
