@@ -32,3 +32,6 @@ Found by a model that tested those fixes independently (`connect-during-exit-cra
 **Rejected on paper.** Loading the credential on the client's loop would move OpenSSL's first allocations to a new thread, for which the check of free memory was not sized.
 
 **Test.** `durability/connect-during-exit-crashes`.
+
+**A regression.** The first version allocated the set of clients at its first use. If that failed, the client's deleter tried again and ended the process.
+`MemoryLimitTest.CallsReturnEnomemWhereverMemoryRunsOut` showed it in the first full run of the tests. The set now has static storage.

@@ -15,3 +15,7 @@ Only then does it make each set lower a record that lies in the future to the cu
 **Not covered.** All sets and the purge's host are behind alike during a purge. Reads of that time get old access times too.
 
 **Test.** `wrong-clock-in-revival-misleads-purge`, and its variants `ahead` and `alone`.
+
+**Open.** A model that tested this fix independently found `upgraded-empty-set-restarts-purge-refusal`, which is expected to fail. A purge dates the loss only on the owners of slots,
+so a set that had none at the upgrade keeps its undated loss, and the refusal starts again when it gets some. No fix was built. Such a set could record no loss,
+but a handoff that 0.4.0 began would then bring slots without one.
