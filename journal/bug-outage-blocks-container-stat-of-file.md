@@ -6,7 +6,7 @@ Found by a model that tested the mount independently (`outage-blocks-container-s
 
 **Fix.** The mount first applies the leading `..` components one at a time, and confines the rest to the directory that they reach. `..` is the same for every process unless it starts at a root directory or crosses a mount point. Those cases still take exact times.
 
-**Open.** A relative path through an absolute link (`.symlink`) is part of the same regression, and so is a later `..` that leaves that directory. A magic link (`.magic-link`) failed before it too.
+**Open.** A relative path through an absolute link (`.symlink`) is part of the same regression, and so is a later `..` that leaves that directory (`.relative-link` and `.dot`, found by a model that tested this fix). A magic link (`.magic-link`) failed before it too.
 No fix was built. `RESOLVE_IN_ROOT` needs the starting directory's path in the caller's root, which takes a new inspection of the caller and races with renames. Undoing the confinement would bring back wrong times.
 
-**Tests.** `mount/outage-blocks-container-stat-of-file`, whose two variants are expected failures. `mount/second-walk-gives-old-directory-mtime.chroot` checks the times behind `..` below and at a caller's root.
+**Tests.** `mount/outage-blocks-container-stat-of-file`, whose four variants are expected failures. `mount/second-walk-gives-old-directory-mtime.chroot` checks the times behind `..` below and at a caller's root.

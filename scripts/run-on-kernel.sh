@@ -90,6 +90,7 @@ echo "$REPOSITORY_ROOT" >"$output_directory/checkout"
 tar -C / -cf "$output_directory/etc.tar" etc/{alternatives,group,ld.so.cache,mke2fs.conf,passwd}
 cat >"$output_directory/job" <<END
 export PATH=/usr/sbin:/usr/bin
+touch /etc/fstab
 cd $(printf %q "$REPOSITORY_ROOT") && uname -r && $(printf '%q ' "${@:2}")
 echo \$? >/output/status
 echo o >/proc/sysrq-trigger; while true; do :; done

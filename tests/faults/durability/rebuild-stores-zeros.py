@@ -83,7 +83,7 @@ def check_promise():
         "no revival",
     )
     cluster.run_admin("revive-set", 1, "--accept-data-loss")
-    cluster.wait_until_healthy(30)
+    cluster.wait_until_healthy()
     counts = count_read_results(cluster, paths, SIZE)
     if counts != {"intact": len(paths)}:
         return f"the rebuilt member counted as a healthy replica, but its files are {counts}"

@@ -37,11 +37,13 @@ def check_promise(cluster):
     writer, idle_writer = (os.open(path, os.O_CREAT | os.O_WRONLY | os.O_APPEND, 0o644) for _ in range(2))
     if IS_CONTROL:
         os.open(other_path, os.O_RDONLY)
+        reader = os.open(path, os.O_RDONLY)
     else:
         os.write(writer, b"x")
         require_buffered_write(server_process_ids, writer)
     assert any(get_call_result(os.write, writer, bytes(MIB // 2)) == "ENOSPC" for _ in range(4000))
-    reader = os.open(path, os.O_RDONLY)  # Any earlier, it would disable buffering.
+    if not IS_CONTROL:
+        reader = os.open(path, os.O_RDONLY)  # Any earlier, it would disable buffering.
     log("fsync on the full volume:", get_call_result(os.fsync, writer))
     os.truncate(path, 0)
     time.sleep(10)

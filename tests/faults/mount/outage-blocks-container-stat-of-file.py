@@ -2,10 +2,11 @@
 
 Trigger: the caller has its own mount namespace, as in a container or with systemd's PrivateTmp, and its path is
 "../outputs/NAME". With --symlink, it is a relative path through an absolute symbolic link.
+With --relative-link, it is a symbolic link to "../outputs/NAME". With --dot, it is "./../outputs/NAME".
 With --magic-link, a caller on the host uses "/proc/self/fd/N/NAME".
 With --control, the caller is in the mount's namespace, and uses no magic link.
 """
-# Properties: seconds=25 timeout=150 variant=symlink,magic-link
+# Properties: seconds=25 timeout=150 variant=symlink,relative-link,dot,magic-link
 import ctypes
 import os
 import sys
@@ -33,11 +34,14 @@ def check_promise():
     time.sleep(3)
     file_path = next(path for index in range(100) if is_on_home(path := f"{outputs}/file{index}"))
     root = cluster.mount_volume()
+    link_target = (".." if "--relative-link" in sys.argv else root) + file_path
     link_name = next(name for index in range(100)
-                     if client.symlink(root + file_path, job + "/" + (name := f"input{index}")) == 0
+                     if client.symlink(link_target, job + "/" + (name := f"input{index}")) == 0
                      and is_on_home(f"{job}/{name}"))
     os.chdir(root + job)
-    path = link_name if "--symlink" in sys.argv else ".." + file_path
+    path = link_name if {"--symlink", "--relative-link"} & set(sys.argv) else ".." + file_path
+    if "--dot" in sys.argv:
+        path = "./" + path
     if "--magic-link" in sys.argv and not IS_CONTROL:
         path = f"/proc/self/fd/{os.open(root, os.O_PATH)}{file_path}"
     elif not IS_CONTROL:

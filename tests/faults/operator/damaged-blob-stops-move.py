@@ -1,5 +1,5 @@
 """The survivor of a revival has one damaged block. The set is then drained. With --control, no block is damaged."""
-# Properties: seconds=70
+# Properties: seconds=100
 import errno
 import os
 import signal
@@ -37,6 +37,7 @@ def check_promise():
         "no revival",
     )
     require(wait_until(lambda: cluster.get_set(1)["health"] == "healthy", 30), "the revived set is not healthy")
+    require(wait_until(lambda: cluster.get_status()["health"] != "recovering", 60), "the recovery has not ended")
     expected_health = "healthy" if IS_CONTROL else "degraded"
     if not wait_until(lambda: cluster.get_status()["health"] == expected_health, 30):
         return f"the cluster's health is not {expected_health}"
