@@ -35,3 +35,8 @@ Found by a model that tested those fixes independently (`connect-during-exit-cra
 
 **A regression.** The first version allocated the set of clients at its first use. If that failed, the client's deleter tried again and ended the process.
 `MemoryLimitTest.CallsReturnEnomemWhereverMemoryRunsOut` showed it in the first full run of the tests. The set now has static storage.
+
+## Open
+
+In a repetition of the tests under load, 1 of the 40 runs of `loaded-library-crashes-at-exit` still died; so did 3 of 1,200 runs in a later series. The kernel's log shows a null pointer in the C library on a `tls-handshake` thread,
+so such a thread still runs or ends during OpenSSL's cleanup. It is not diagnosed further, and no fix was tried. The test's marker accepts up to three crashes.

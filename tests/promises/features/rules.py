@@ -67,8 +67,10 @@ class Checker:
 
     def check_error(self, line, start=None):
         """An error needs a fault since `start` that causes this errno on this client."""
-        self.check_rule("no unexplained error", not line["error"] or line["error"] in self.list_permitted_errors(
-            line, start or line["start"]), line)
+        is_suspect = line["error"] == "EIO" and line["operation"] == "read" and self.overlaps_revival(0, line["end"])
+        self.check_rule("only a file that overlaps a revival is suspect" if is_suspect else "no unexplained error",
+                        not line["error"] or line["error"] in self.list_permitted_errors(line, start or line["start"]),
+                        line)
 
     def check_snapshot_error(self, line, start, end):
         """A revival can invalidate a snapshot taken between `start` and `end`. A confirmation can fail its creation."""
