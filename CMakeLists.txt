@@ -7,7 +7,7 @@ set(CMAKE_C_COMPILER clang-19 CACHE STRING "C compiler")
 set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1 ccache
     CACHE STRING "Command that runs the C++ compiler")
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
-project(shoalfs VERSION 0.4.0 LANGUAGES C CXX)
+project(shoalfs VERSION 0.5.0 LANGUAGES C CXX)
 
 option(SHOAL_BUILD_TESTS "Build the tests and the simulator" ON)
 option(SHOAL_BUILD_FUZZERS "Build the libFuzzer targets, and instrument all code for them" OFF)
