@@ -10,4 +10,10 @@
 
 **Cost.** The acceptance of a marked project's files takes two runs, so a repeated command does more than the first.
 
-**Test.** `accepting-project-accepts-its-files`.
+**A regression of that fix,** found by a model that read it. `--accept PROJECT --accept TYPO` cleared the mark and then exited with 1, so the corrected command accepted the files.
+So did one command that named the project twice. The marks of the given projects are now cleared last, after everything else has succeeded.
+The summary also counted a project as a file. It now counts projects separately.
+
+**Remaining.** A timeout or an interruption within that last step can leave a mark cleared. Ending that needs separate options for projects and files.
+
+**Test.** `accepting-project-accepts-its-files`. It failed before the second fix with either command.

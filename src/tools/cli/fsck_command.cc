@@ -86,11 +86,14 @@ void print_report_text(const FsckReport& report) {
 }
 
 void print_acceptance_counts(const AdminContext& context, std::uint64_t accepted_count,
-                             std::uint64_t removed_count) {
-  if (context.prints_json)
-    return print_json({{"accepted_count", accepted_count}, {"removed_count", removed_count}});
-  fmt::print("Accepted {} suspect files, and removed {} names of lost files\n", accepted_count,
-             removed_count);
+                             std::uint64_t project_count, std::uint64_t removed_count) {
+  if (context.prints_json) {
+    return print_json({{"accepted_count", accepted_count},
+                       {"cleared_project_count", project_count},
+                       {"removed_count", removed_count}});
+  }
+  fmt::print("Accepted {} suspect files, cleared {} marks of projects, and removed {} names of lost files\n",
+             accepted_count, project_count, removed_count);
 }
 
 // Prints the progress to standard error. Fails once it has not changed for context.request_timeout.
@@ -132,10 +135,15 @@ Task<Status> repair_volume(const AdminContext& context, FsckOptions options, boo
 Task<Status> accept_paths(const AdminContext& context, std::vector<std::string> paths) {
   SHOAL_CO_TRY(co_await wait_for_recovery(context));
   std::uint64_t accepted_count = 0;
+  std::uint64_t project_count = 0;
   std::uint64_t removed_count = 0;
   const auto print_path = [&](const std::string& path, fsck::AcceptanceKind kind) {
     const bool is_removed = kind == fsck::AcceptanceKind::kRemovedName;
-    ++(is_removed ? removed_count : accepted_count);
+    if (is_removed) {
+      ++removed_count;
+    } else {
+      ++(kind == fsck::AcceptanceKind::kClearedMark ? accepted_count : project_count);
+    }
     fmt::print(context.prints_json ? stderr : stdout, "{}: {}\n", is_removed ? "REMOVED" : "ACCEPTED",
                escape_name(path));
     if (kind == fsck::AcceptanceKind::kClearedOnlyProject) {
@@ -147,7 +155,7 @@ Task<Status> accept_paths(const AdminContext& context, std::vector<std::string> 
   };
   SHOAL_CO_TRY(
       co_await fsck::accept_losses(context.client, std::move(paths), context.request_timeout, print_path));
-  print_acceptance_counts(context, accepted_count, removed_count);
+  print_acceptance_counts(context, accepted_count, project_count, removed_count);
   co_return {};
 }
 

@@ -35,6 +35,8 @@ class LossAcceptor {
       const Status status = co_await accept_directory(std::move(directory));
       if (status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
     }
+    for (const Directory& project : given_projects_)
+      SHOAL_CO_TRY(co_await accept_project(project, AcceptanceKind::kClearedOnlyProject));
     co_await client_.disconnect(timeout);
     co_return {};
   }
@@ -108,13 +110,17 @@ class LossAcceptor {
     SHOAL_CO_TRY(reply.get_status());
     const std::filesystem::path path = directory.path / entry.name;
     if (is_project_root(reply.response.inode().attributes())) {
-      SHOAL_CO_ASSIGN(const bool was_suspect, co_await accept_project(entry.inode_id));
-      // The acceptance of a project's limits and snapshots says nothing about its files.
-      if (was_suspect && is_given_path) {
-        log_acceptance_(path, AcceptanceKind::kClearedOnlyProject);
-        co_return {};
+      const Directory project{entry.inode_id, path};
+      if (is_given_path) {
+        SHOAL_CO_ASSIGN(const bool is_suspect, co_await is_suspect_project(project.inode_id));
+        // The acceptance of a project's limits and snapshots says nothing about its files.
+        if (is_suspect) {
+          given_projects_.push_back(project);
+          co_return {};
+        }
+      } else {
+        SHOAL_CO_TRY(co_await accept_project(project, AcceptanceKind::kClearedProjectMark));
       }
-      if (was_suspect) log_acceptance_(path, AcceptanceKind::kClearedMark);
     }
     if (S_ISDIR(entry.file_type)) pending_directories_.push_back({entry.inode_id, path});
     if (!reply.response.inode().attributes().is_suspect()) co_return {};
@@ -128,17 +134,22 @@ class LossAcceptor {
     co_return {};
   }
 
-  // Returns true if the project had the mark.
-  Task<Result<bool>> accept_project(ProjectId project_id) {
+  Task<Result<bool>> is_suspect_project(ProjectId project_id) {
     const Result<pb::ProjectStatus> status = co_await client_.get_project(project_id);
     if (status.code() == ErrorCode::kNotFound) co_return false;
     SHOAL_CO_TRY(status);
-    if (!status->project().is_suspect()) co_return false;
+    co_return status->project().is_suspect();
+  }
+
+  Task<Status> accept_project(const Directory& project, AcceptanceKind kind) {
+    SHOAL_CO_ASSIGN(const bool is_suspect, co_await is_suspect_project(project.inode_id));
+    if (!is_suspect) co_return {};
     pb::SetProject changes;
-    changes.set_project_id(project_id);
+    changes.set_project_id(project.inode_id);
     changes.set_is_suspect(false);
     SHOAL_CO_TRY(co_await client_.set_project(std::move(changes)));
-    co_return true;
+    log_acceptance_(project.path, kind);
+    co_return {};
   }
 
   Task<Status> remove_dangling_name(const Directory& directory, const DirectoryEntry& entry) {
@@ -160,6 +171,7 @@ class LossAcceptor {
   Session session_;  // For the requests that no operation of a Client sends.
   AcceptanceLogger log_acceptance_;
   std::vector<Directory> pending_directories_;
+  std::vector<Directory> given_projects_;  // The given paths that are roots of marked projects.
 };
 
 }  // namespace

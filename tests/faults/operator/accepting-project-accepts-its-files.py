@@ -1,7 +1,8 @@
 """Clearing a `suspect_project` mark as the manual says leaves the project's damaged files marked.
 
 Trigger: a project's home is revived from a member that missed an overwrite of a large file, and the administrator
-runs `shoal fsck --accept` on the project. A second run accepts the file.
+runs `shoal fsck --accept` on the project: first beside a mistyped path, which fails, and then with the project's
+path in two spellings. A further run accepts the file.
 With --control, the project keeps its mark.
 """
 # Properties: seconds=50
@@ -31,7 +32,10 @@ def check_promise():
     client = cluster.connect_client()
     require(client.read_file(path, FILE_SIZE) == -errno.EIO, f"{path} is not marked")
     if not IS_CONTROL:
-        notice = cluster.run_checked("fsck", "--accept", "/genomes").stderr
+        failure = cluster.run_admin("fsck", "--accept", "/genomes", "--accept", "/mistyped")
+        require(failure.returncode == 1, "the acceptance of a missing path has not failed")
+        acceptance = cluster.run_checked("fsck", "--accept", "/genomes", "--accept", "/genomes/")
+        notice = acceptance.stderr
     content = client.read_file(path, FILE_SIZE)
     if content != -errno.EIO:
         return f"{path} reads {content.count(b'a') // MIB} old and {content.count(b'b') // MIB} new MiB"
@@ -40,7 +44,11 @@ def check_promise():
     kinds = {fault["kind"] for fault in json.loads(cluster.run_admin("fsck", "--json").stdout)["faults"]}
     if kinds != {"suspect_content"} or "Only the mark of project /genomes" not in notice:
         return f"the acceptance of the project printed {notice!r}, and fsck then reports {kinds}"
-    cluster.run_checked("fsck", "--accept", "/genomes")
+    if "Accepted 0 suspect files, cleared 1 marks of projects" not in acceptance.stdout:
+        return f"the acceptance of the project printed {acceptance.stdout!r}"
+    counts = json.loads(cluster.run_checked("fsck", "--accept", "/genomes", "--json").stdout)
+    if counts != dict(accepted_count=1, cleared_project_count=0, removed_count=0):
+        return f"the acceptance of the file printed {counts}"
     return cluster.run_admin("fsck").returncode != 0 and "fsck is not clean after the second acceptance"
 
 
