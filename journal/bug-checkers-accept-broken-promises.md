@@ -25,6 +25,11 @@ A model that read the journal and the checkers independently listed these gaps. 
 
 **Snapshots in a revival.** A model that read the rules found that they excused `ECOMM`, which is recorded for any failed command, for a snapshot taken during a lossless revival.
 The command's message must now name the revival, as those for `ESTALE` and for a suspect file do.
+During a recovery, the message must be that of a timeout or an eviction. For a snapshot from the time of a revival with a loss, it may also name a lost snapshot or inode.
+
+**Two false reports after a mount's kill.** One of 8 runs of `features-break-promises` failed on an `ENOTCONN` of a descriptor of the killed mount, 50 ms after the next mount had started.
+That error now needs a kill since the descriptor's open. The second was found by reading: the next mount cannot refuse the rename of a file whose buffered writes the killed one has lost,
+so after that mount's error the rename no longer counts as a sync.
 
 **A mistake on the way.** When write buffering was removed, `EIO` was allowed for `lock` and `locked-read` only, and the full plan failed on an `unlock`.
 F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.

@@ -5,6 +5,7 @@ import collections
 import glob
 import json
 import math
+import re
 import sys
 
 MIB = 1 << 20
@@ -17,7 +18,14 @@ WRITE_THROUGH_CLIENT = "m4"
 # These can report lost buffered writes. In compare_names, "create" and "replace" include a write and a close.
 LOSS_REPORTING_OPERATIONS = {"write", "fsync", "close", "rename", "create", "replace"}
 KILLED_MOUNT_ERRORS = {"ENOTCONN", "ECONNABORTED", "ELOOP"}
-RECOVERY_ERRORS = {"ETIMEDOUT", "ESHUTDOWN", "ECOMM"}  # ECOMM is recorded for a failed command.
+RECOVERY_ERRORS = {"ETIMEDOUT", "ESHUTDOWN"}
+# ECOMM is recorded for a failed command. These patterns match the messages of RECOVERY_ERRORS, and those for a lost
+# list of snapshots or a name of a lost file.
+RECOVERY_MESSAGE_PATTERN = (r"evicted all clients|endpoint shutdown|timed out|within \d+ m?s|waits for replica set"
+                            r"|outcome of the request is no longer known")
+LOSS_MESSAGE_PATTERN = r"has no snapshot|the snapshot lacks inode"
+# After a fault, the new leader fences a write that has timed out in about 12 s. A handover restarts that period.
+UNFINISHED_WRITE_SECONDS = 30
 REVIVALS = {"revive_set", "revive_lagging_survivor"}
 
 
@@ -30,6 +38,10 @@ def group_lines(lines, key):
     for line in sorted(lines, key=lambda line: line["start"]):
         groups[line.get(key)].append(line)
     return groups
+
+
+def has_command_error(line, pattern):
+    return line["error"] == "ECOMM" and re.search(pattern, line["message"])
 
 
 class Checker:
@@ -59,6 +71,8 @@ class Checker:
         for fault in self.list_faults(start, line["end"]):
             if "all" in fault["silent_clients"]:
                 errors |= RECOVERY_ERRORS | loss_errors
+                if has_command_error(line, RECOVERY_MESSAGE_PATTERN):
+                    errors.add("ECOMM")
             elif client in fault["silent_clients"]:
                 errors |= KILLED_MOUNT_ERRORS if fault["operation"] == "kill_mount" else loss_errors
             elif fault["operation"] == "lower_quota" and line["operation"] in LOSS_REPORTING_OPERATIONS:
@@ -67,24 +81,32 @@ class Checker:
 
     def check_error(self, line, start=None):
         """An error needs a fault since `start` that causes this errno on this client."""
-        is_suspect = line["error"] == "EIO" and line["operation"] == "read" and self.overlaps_revival(0, line["end"])
-        self.check_rule("only a file that overlaps a revival is suspect" if is_suspect else "no unexplained error",
-                        not line["error"] or line["error"] in self.list_permitted_errors(line, start or line["start"]),
-                        line)
+        self.check_rule("no unexplained error", not line["error"] or line["error"] in self.list_permitted_errors(
+            line, start or line["start"]), line)
 
     def check_snapshot_error(self, line, start, end):
         """A revival can invalidate a snapshot taken between `start` and `end`. A confirmation can fail its creation."""
         # A command reports ESTALE, and EIO for a file that was suspect at that time, only in its message.
-        reports_revival = line["error"] == "ECOMM" and "in a revival" in line.get("message", "")
+        reports_revival = has_command_error(line, "in a revival")
         if (line["error"] in ("ESTALE", "EIO") or reports_revival) and self.overlaps_revival(start, end):
             return
-        if line["error"] == "ECOMM" and any(  # The project's home can lose its list of snapshots.
+        if has_command_error(line, LOSS_MESSAGE_PATTERN) and any(
                 fault["operation"] == "revive_lagging_survivor" for fault in self.list_faults(start, end)):
             return
         if line["operation"] == "create" and "lost in a revival" in line.get("message", "") and any(
                 fault["operation"] == "confirm_disks" for fault in self.list_faults(start, end)):
             return
         self.check_error(line)
+
+    def get_last_change_time(self, calls):
+        """A write beyond the first MiB that has timed out remains unfinished until the inode's leader fences it."""
+        end_times = [calls[-1]["end"]]
+        if any(call["operation"] == "write" and call["offset"] + call["length"] > MIB for call in calls):
+            for call in calls:
+                if call["operation"] in ("write", "fsync", "close") and call["error"] in ("ETIMEDOUT", "EIO"):
+                    end_time = max(line["end"] for line in [call, *self.list_faults(call["start"], call["end"])])
+                    end_times.append(end_time + UNFINISHED_WRITE_SECONDS)
+        return max(end_times)
 
     def check_stream(self, calls, reads):
         writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
@@ -102,7 +124,8 @@ class Checker:
             return max((call["offset"] + call["result"] for call in writes if call["end"] < time), default=0)
 
         def may_be_suspect(read, time):
-            return read["error"] == "EIO" and self.overlaps_revival(calls[0]["start"], min(calls[-1]["end"], time))
+            return read["error"] == "EIO" and self.overlaps_revival(
+                calls[0]["start"], min(self.get_last_change_time(calls), time))
 
         def get_saved_size(time):
             sync_times = [time] if writes_through else [call["start"] for call in syncs if call["end"] < time]
@@ -112,8 +135,9 @@ class Checker:
             # A call can report the loss of the writes since the last successful sync.
             start = max((sync["start"] for sync in syncs if sync["end"] < call["start"]), default=calls[0]["start"])
             self.check_error(call, None if writes_through or call in unlinks else start)
-        # A mount fails the rename until an fsync has reported the loss.
-        if calls[0]["client"][0] == "m" and not any(call["operation"] == "fsync" for call in failures):
+        # A mount fails the rename until an fsync has reported the loss. The successor of a killed mount cannot.
+        if calls[0]["client"][0] == "m" and not any(
+                call["operation"] == "fsync" or call["error"] in KILLED_MOUNT_ERRORS for call in failures):
             syncs += renames
         saved_size = get_saved_size(math.inf)
         boundaries = {0} | {call["offset"] + call["length"] for call in attempts}
@@ -191,7 +215,8 @@ class Checker:
                     states[-1][block] = len(states) - 1
             starts, ends = ([write[key] for write in all_writes[path]] for key in ("start", "end"))
             for read in reads:
-                self.check_error(read)
+                # A descriptor of a killed mount fails also after the start of the next mount.
+                self.check_error(read, read["open_time"] if read["error"] in KILLED_MOUNT_ERRORS else None)
                 if read["error"]:
                     continue
                 candidates = states[bisect.bisect(ends, read["start"]):bisect.bisect(starts, read["end"]) + 1]

@@ -134,12 +134,12 @@ def read_blocks(record, name, client):
         expected = b"".join(make_blocks(first_block + index, 1, version) for index, version in enumerate(versions))
         return versions if content == expected and len(versions) == block_count else "damaged"
 
-    def read_repeatedly(path, file):
+    def read_repeatedly(path, open_time, file):
         is_sequential, step, first_block = random.random() < 0.5, random.choice([1, 8, 32]), 0
         for _ in range(random.choice([5, 50, 500])):
             first_block = first_block % BLOCK_COUNT if is_sequential else random.randrange(BLOCK_COUNT - step)
             if record.run_call(lambda: read_versions(file, first_block, step), operation="read", client=client.name,
-                               path=path, first_block=first_block)["error"] or not is_running():
+                               path=path, first_block=first_block, open_time=open_time)["error"] or not is_running():
                 return
             first_block += step
             time.sleep(0.004)
@@ -147,7 +147,7 @@ def read_blocks(record, name, client):
     while is_running():
         path = f"/work/cached{random.randrange(CACHED_FILE_COUNT)}"
         try:
-            use_file(client, path, os.O_RDONLY, functools.partial(read_repeatedly, path))
+            use_file(client, path, os.O_RDONLY, functools.partial(read_repeatedly, path, time.time()))
         except OSError:
             time.sleep(0.2)
 
