@@ -30,6 +30,7 @@ Timestamps continue through a setback, so that gives the true time.
 **The variant `initial`.** If the clocks were already behind when the window began, the marks are the same as after right clocks that have just jumped ahead.
 The two need states that differ by the jump, so no answer is safe. A time that a recorded jump of over 15 s has skipped is now refused, unless the rule above maps it.
 It used to read the state at the jump, which is right in neither case. The times that the clocks showed stay readable. The variant accepts the refusal.
+The variant `exact` demands the true state, as `initial` did before, and is expected to fail with the refusal and nothing else.
 
 **Not fixed** (the variant `restart`). If such clocks are corrected during a restart or a change of leader, the servers' records equal those after a downtime of that length,
 for which the later state is the right one. Refusing it would take every outage of a project's home out of its undo window. A time that the slow clocks showed

@@ -2,9 +2,10 @@
 
 Two members' clocks are set back, and later corrected. One time is from before that fault, and one from within it.
 With --initial, the clocks are behind from the start, so the times may be refused as ambiguous. With --restart, they
-are also corrected during a restart of the servers. With --control, they are always right.
+are also corrected during a restart of the servers. With --exact, they are behind from the start, and no time may be
+refused. With --control, they are always right.
 """
-# Properties: seconds=90 variant=initial,restart
+# Properties: seconds=90 variant=initial,restart,exact
 import os
 import sys
 import time
@@ -22,7 +23,7 @@ def get_prefix(node):
 
 
 def check_promise():
-    set_clock_offset(CLOCK_ERROR if IS_INITIAL else 0)
+    set_clock_offset(CLOCK_ERROR if IS_INITIAL or "--exact" in sys.argv else 0)
     cluster = Cluster()
     cluster.create_volume(3, get_prefix=get_prefix)
     cluster.run_checked("project", "create", "/genomes", "--undo-window", "6h")
