@@ -27,7 +27,7 @@ Found by a model that tested those fixes independently (`connect-during-exit-cra
 
 **Cause.** The caller's thread loads the credential and frees the client, and the handler stopped only the clients' own threads.
 
-**Fix.** Both steps hold a shared lock, for which the handler waits. Once it has begun, `shoal_connect` gives `-EIO`, and no client is freed. So such an `exit` waits for a credential that is being read, but not for a server.
+**Fix.** Both steps hold a shared lock, for which the handler waits. Once it has begun, `shoal_connect` gives `-EIO`, and no client is freed. So such an `exit` waits for a credential that is being parsed, but not for a server.
 
 **Rejected on paper.** Loading the credential on the client's loop would move OpenSSL's first allocations to a new thread, for which the check of free memory was not sized.
 
@@ -36,7 +36,34 @@ Found by a model that tested those fixes independently (`connect-during-exit-cra
 **A regression.** The first version allocated the set of clients at its first use. If that failed, the client's deleter tried again and ended the process.
 `MemoryLimitTest.CallsReturnEnomemWhereverMemoryRunsOut` showed it in the first full run of the tests. The set now has static storage.
 
+## A client that failed as the cleanup began
+
+Found by a repetition of the tests under load: 3 of 1,200 runs of the program of `loaded-library-crashes-at-exit` still died, of a null pointer on a `tls-handshake` thread.
+
+**Cause.** `OPENSSL_cleanup` marks OpenSSL as stopped before it calls the library's handler, and `SSL_SESSION_new` fails from then on. A handshake that was about to offer a ticket took that for a lack of memory, and a check failed the client.
+The handler cannot join the threads of a failed client, so its other handshakes ran during the cleanup.
+
+**Wrong guess.** The transport's destructor does join its threads, including their thread-local destructors.
+
+**Fix.** That failure ends only its handshake.
+
+**Evidence.** 2,700 plain or delayed exits on a lightly loaded machine did not crash, but one reported the failed check. A probe then suspended a thread at a random call of `OPENSSL_init_crypto` until the cleanup began, and delayed other threads.
+In 600 exits it gave 4 failures of that check, of no other, and 3 crashes. With the fix, 2,100 such exits and 5,000 plain ones gave neither.
+
+**Test.** `durability/exit-inside-openssl-call` forces the order.
+
+## A signal or a `fork` during `shoal_connect`
+
+Found by a model that read the lock of `shoal_connect`. Both hung in every forced run, and both were regressions of that lock.
+
+**Cause.** The exit handler waited for a shared lock that nothing could release: that of its own thread, if a signal handler called `exit`, or that of a parent's thread, in a child that had connected without `exec`.
+
+**Fix.** A thread blocks signals while it holds the lock. The credential is read before that, so a signal still ends a process that waits for a pipe. A handler of `pthread_atfork` resets the child's locks and set of clients, and replaces the comparison of process ids.
+
+**Limits.** `exit` is not async-signal-safe, and a child can inherit a lock of OpenSSL, so a child must still call `exec` before it connects.
+
+**Test.** `durability/exit-inside-openssl-call`.
+
 ## Open
 
-In a repetition of the tests under load, 1 of the 40 runs of `loaded-library-crashes-at-exit` still died; so did 3 of 1,200 runs in a later series. The kernel's log shows a null pointer in the C library on a `tls-handshake` thread,
-so such a thread still runs or ends during OpenSSL's cleanup. It is not diagnosed further, and no fix was tried. The test's marker accepts up to three crashes.
+A client that has failed for another reason, such as a lack of memory, keeps its other threads, which can use OpenSSL during the cleanup. They cannot be joined, because the client's state may be inconsistent. No such crash has been observed.

@@ -1,6 +1,7 @@
 #include "c_api/exit_handler.h"
 
 #include <openssl/crypto.h>
+#include <pthread.h>
 
 #include <set>
 
@@ -12,8 +13,6 @@ namespace {
 std::shared_mutex cleanup_mutex;
 std::atomic<bool> has_cleanup_begun = false;
 std::mutex clients_mutex;
-// A child of fork has none of the clients' threads, and can inherit locked mutexes.
-std::atomic<pid_t> registering_process_id = 0;
 // OpenSSL's exit handler follows the library's destructors.
 [[clang::no_destroy]] std::set<shoal_client*> clients;
 
@@ -26,7 +25,6 @@ void stop_threads(shoal_client* client) {
 
 void stop_clients() {
   has_cleanup_begun = true;
-  if (registering_process_id != ::getpid()) return;
   const std::lock_guard cleanup_lock(cleanup_mutex);
   const std::scoped_lock lock(clients_mutex);
   for (shoal_client* client : clients) {
@@ -36,21 +34,30 @@ void stop_clients() {
   }
 }
 
-[[gnu::constructor]] void install_exit_handler() {
-  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  OPENSSL_atexit(stop_clients);
+// A child of fork has none of the clients' threads, and can inherit locked mutexes and an inconsistent set.
+void reset_state_after_fork() {
+  std::construct_at(&cleanup_mutex);
+  std::construct_at(&clients_mutex);
+  std::construct_at(&clients);
 }
 
-}  // namespace
-
-std::shared_lock<std::shared_mutex> delay_openssl_cleanup() {
-  registering_process_id = ::getpid();
+std::shared_lock<std::shared_mutex> try_lock_before_cleanup() {
   // cleanup_mutex prefers shared locks, so repeated calls could otherwise starve stop_clients.
   if (has_cleanup_begun) return {};
   std::shared_lock lock(cleanup_mutex);
   if (has_cleanup_begun) lock.unlock();
   return lock;
 }
+
+[[gnu::constructor]] void install_exit_handler() {
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+  OPENSSL_atexit(stop_clients);
+  ::pthread_atfork(nullptr, nullptr, reset_state_after_fork);
+}
+
+}  // namespace
+
+CleanupLock delay_openssl_cleanup() { return {.blocked_signals = {}, .lock = try_lock_before_cleanup()}; }
 
 void register_client(shoal_client* client) {
   const std::scoped_lock lock(clients_mutex);

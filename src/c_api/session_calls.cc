@@ -46,13 +46,15 @@ extern "C" int shoal_connect(const char* config_path, unsigned timeout_ms, shoal
     if (timeout_ms == 0) return Error{ErrorCode::kInvalidArgument, "timeout_ms must be greater than 0"};
     SHOAL_ASSIGN(const ClientSettings settings, load_client_settings(config_path));
     const std::filesystem::path settings_path = std::filesystem::absolute(config_path);
+    // It can be a pipe, so it is read before cleanup_lock blocks signals.
+    SHOAL_ASSIGN(const std::string pem, read_pem_file(settings.credential));
     std::unique_ptr<shoal_client, shoal_client::Deleter> handle;
     Caller identity;
     {
       const auto cleanup_lock = delay_openssl_cleanup();
       if (!cleanup_lock) return Error{ErrorCode::kIo, "OpenSSL has been cleaned up"};
       require_tls_initialization_memory();
-      SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::load_file(settings.credential));
+      SHOAL_ASSIGN(const TlsContext tls_context, TlsContext::parse_file_content(settings.credential, pem));
       SHOAL_ASSIGN(identity, get_process_identity(tls_context.get_role()));
       handle.reset(new shoal_client);
       handle->tls_context = tls_context;

@@ -167,6 +167,11 @@ struct TlsContext::State {
 
 Result<TlsContext> TlsContext::load_file(const std::filesystem::path& credential_path) {
   SHOAL_ASSIGN(const std::string pem, read_pem_file(credential_path));
+  return parse_file_content(credential_path, pem);
+}
+
+Result<TlsContext> TlsContext::parse_file_content(const std::filesystem::path& credential_path,
+                                                  std::string_view pem) {
   std::error_code ignored;
   // A pipe cannot be read again.
   const bool is_regular = std::filesystem::is_regular_file(credential_path, ignored);

@@ -51,6 +51,9 @@ Status issue_credential_file(const std::filesystem::path& authority_path, Role r
 class TlsContext {
  public:
   static Result<TlsContext> load_file(const std::filesystem::path& credential_path);
+  // As load_file, with the result of read_pem_file(credential_path).
+  static Result<TlsContext> parse_file_content(const std::filesystem::path& credential_path,
+                                               std::string_view pem);
   static Result<TlsContext> parse_credential(std::string_view credential_pem);
   // Returns a copy of this context if the content of get_path() is unchanged.
   Result<TlsContext> reload_file() const;

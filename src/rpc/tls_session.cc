@@ -22,22 +22,24 @@ bool is_credential_failure(int reason) {
 constexpr std::array<unsigned char, 5> kSessionIdContext = {'s', 'h', 'o', 'a', 'l'};
 
 // Returns a session that holds a pre-shared key, and the credential of a peer that proves that it has the
-// key.
+// key. Returns null if memory has run out, or OpenSSL's cleanup has begun. The latter must not be a fatal
+// error, since the library's exit handler cannot join the threads of a failed client.
 SSL_SESSION* create_ticket_session(SSL* ssl, const SessionTicket& ticket) {
   const std::string& key = ticket.key;
   const std::string peer = encode_identity(ticket.peer_credential).SerializeAsString();
   constexpr std::array<unsigned char, 2> kAes128GcmSha256 = {0x13, 0x01};
   SSL_SESSION* session = SSL_SESSION_new();
-  SHOAL_CHECK(
-      session != nullptr &&
-          SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()),
-                                      key.size()) == 1 &&
-          SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
-          SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1 &&
-          SSL_SESSION_set1_id_context(session, kSessionIdContext.data(), kSessionIdContext.size()) == 1 &&
-          SSL_SESSION_set1_ticket_appdata(session, peer.data(), peer.size()) == 1,
-      "out of memory");
-  return session;
+  if (session != nullptr &&
+      SSL_SESSION_set1_master_key(session, reinterpret_cast<const unsigned char*>(key.data()), key.size()) ==
+          1 &&
+      SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, kAes128GcmSha256.data())) == 1 &&
+      SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1 &&
+      SSL_SESSION_set1_id_context(session, kSessionIdContext.data(), kSessionIdContext.size()) == 1 &&
+      SSL_SESSION_set1_ticket_appdata(session, peer.data(), peer.size()) == 1) {
+    return session;
+  }
+  SSL_SESSION_free(session);
+  return nullptr;
 }
 
 Result<CredentialIdentity> get_ticket_credential(SSL_SESSION* session) {
@@ -108,7 +110,7 @@ int TlsSession::use_ticket(SSL* ssl, const EVP_MD* /*digest*/, const unsigned ch
   *identity = reinterpret_cast<const unsigned char*>(ticket.identity.data());
   *identity_size = ticket.identity.size();
   *session = create_ticket_session(ssl, ticket);
-  return 1;
+  return *session != nullptr ? 1 : 0;
 }
 
 int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t identity_size,
@@ -118,7 +120,7 @@ int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t
       context.get_ticket_issuer().derive_ticket({reinterpret_cast<const char*>(identity), identity_size});
   const bool is_valid = ticket && context.has_authority(ticket->peer_credential.authority);
   *session = is_valid ? create_ticket_session(ssl, *ticket) : nullptr;
-  return 1;
+  return !is_valid || *session != nullptr ? 1 : 0;
 }
 
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
