@@ -12,4 +12,4 @@ Each `bug-*.md` is the cause and the fix of one bug. [`specifications/`](specifi
 | The mount | [kernel-size](kernel-size.md), [page-permits](page-permits.md), [fuseblk](fuseblk.md), [caller-inspection](caller-inspection.md), [directory-moves](directory-moves.md) |
 | Speed | [time-profile](time-profile.md), [main-job-profile](main-job-profile.md), [loop-cpu](loop-cpu.md), [write-behind](write-behind.md), [read-cache](read-cache.md), [full-size-run](full-size-run.md) |
 | Features | [projects](projects.md), [snapshots](snapshots.md), [find](find.md), [client-archive](client-archive.md), [integrations](integrations.md) |
-| Evidence | [verdicts](verdicts.md), [promise-check-0.4.0](promise-check-0.4.0.md), [release-0.4.0](release-0.4.0.md), [release-0.5.0](release-0.5.0.md), [simulator](simulator.md), [manual](manual.md) |
+| Evidence | [verdicts](verdicts.md), [open-bug-tests](open-bug-tests.md), [promise-check-0.4.0](promise-check-0.4.0.md), [release-0.4.0](release-0.4.0.md), [release-0.5.0](release-0.5.0.md), [simulator](simulator.md), [manual](manual.md) |

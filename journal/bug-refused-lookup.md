@@ -16,7 +16,7 @@ A symbolic link is still refused at once, because the kernel follows it from its
 Refusing only the caller's next request would leave `O_PATH` and `/proc/self/fd` as a way in.
 
 **Cost on older kernels.** For a name that the kernel has cached, a squashed caller can enter a file system that is mounted on it.
-After such a lookup, that user's `fstat` of an earlier descriptor of the file gives `EACCES`. A revalidation that times out still unhashes a file's dentry there.
+After such a lookup, that user's `fstat` of an earlier descriptor of the file gives `EACCES`. A revalidation that times out still unhashes a file's dentry there (`lookup-timeout-detaches-file-mount`).
 
 **Regression.** A model that tested the fix independently showed that `open` with `O_PATH` succeeded on a cached name, and that `statx` with `AT_STATX_DONT_SYNC` gave its size and owner (`squashed-root-finds-private-name`).
 `mkdir` gave `EEXIST`. These calls send no request after the LOOKUP, and release 0.4.0 refused them.

@@ -14,3 +14,4 @@ Where the mount repeats an outdated check of the kernel, unknown groups give not
 **Cost.** A real member of the named group is refused if group 0 has the same rights.
 
 **Not fixed.** A hidden caller with `CAP_DAC_OVERRIDE` and a uid other than 0 still passes as a member of a file's group: the kernel's verdict does not give its reason.
+`root-squash-misjudges-hidden-caller` shows that, and its variant `group` the cost. Both are expected failures.

@@ -29,7 +29,7 @@ and would let a wrong clock stop the cluster.
 | Case | Test | Verdict |
 |---|---|---|
 | The files were renewed, and one server has the entry | `rotation-drops-revocations` | Fixed by the [authority history](signed-revocations.md#previous-authorities) |
-| A stopped cluster's files were all issued anew, also one with the revoked name | Its variant `reissued` covers two holders | Open with one holder |
+| A stopped cluster's files were all issued anew, also one with the revoked name | Its variant `reissued` covers two holders | Open with one holder: `reissued-revoked-name-is-accepted` |
 
 ## Review of the changed tests
 

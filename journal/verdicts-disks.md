@@ -10,7 +10,7 @@
 | Both copies of a last log write are damaged at a reboot, and the third member lacks it | `two-damaged-last-frames` | Turned into a clear error | It gave `ENOENT` before. Histories 5 and 6 below now both [wait for consent](uncertain-elections.md) |
 | A leader's state differs: a record's value, a buffered key, cached content, a cached log entry | `diverged-leader-serves-reads`, `flipped-bit-in-leader-memory` and `.name`, `flipped-log-entry-is-replicated` | Fixed | They gave a wrong attribute, wrong content, `ENOENT` and a disputed set before |
 | A leader's state differs: written content | `flipped-payload-is-stored`, and the scenario `flipped-payloads` | Fixed | Replicas stored the flipped bit before. See [record-checksums.md](record-checksums.md) |
-| A leader's state differs: other memory | None | Open | A filter, a key of RocksDB's memtable or block cache, the tables of leases and transactions, a decoded request, a chunk during its rewrite, and a reply have no checksum. ext4 gives the same result, and the design's P1 names only crashes and power losses. But P3 has no exception, and the fault model covers a replica with flipped bits. A fix is possible, though not by a checksum: two replicas would execute each request from the client's own bytes, and the client would compare their replies |
+| A leader's state differs: other memory | `flipped-cached-key-hides-file`, for the block cache | Open | A filter, a key of RocksDB's memtable or block cache, the tables of leases and transactions, a decoded request, a chunk during its rewrite, and a reply have no checksum. ext4 gives the same result, and the design's P1 names only crashes and power losses. But P3 has no exception, and the fault model covers a replica with flipped bits. A fix is possible, though not by a checksum: two replicas would execute each request from the client's own bytes, and the client would compare their replies |
 | ext4 without a journal | `unjournaled-ext4-is-refused`, `overlayfs-is-refused` | Turned into a clear error | [unjournaled-ext4.md](unjournaled-ext4.md) |
 
 A set has the members A, B and C. B receives nothing after time T.

@@ -19,8 +19,8 @@
 | An intact file with an emptied block is reported | `fsck-suspects-intact-files` | Fixed for revivals | The write time and the epoch of an existing chunk show every loss. For a check of all files, see [below](#a-power-loss-under-load-and-the-open-cases) |
 | A lost write leaves a published file empty | `revival-publishes-empty-file` | Clear error | The library and the mount give `EIO` |
 | Two former members confirm writes | `isolated-former-members-confirm-writes`, `revival-beside-running-members` | Fixed | See [witness-lease.md](witness-lease.md) |
-| All three former members confirm writes | `former-set-reaches-other-set` | Fixed once another set has answered them. Before that, no fix is possible within P6 | A complete set that reaches only one client has the same inputs whether the store and the other sets are down, when it must serve, or have revived it |
-| A lost change involved no other set | None | No fix is possible | Overwrite a small file on the lost members, or do not. Every surviving disk is the same |
+| All three former members confirm writes | `former-set-reaches-other-set`, `isolated-former-set-confirms-write` | Fixed once another set has answered them. Before that, no fix is possible within P6 | A complete set that reaches only one client has the same inputs whether the store and the other sets are down, when it must serve, or have revived it |
+| A lost change involved no other set | `revival-hides-loss-within-set` | No fix is possible | Overwrite a small file on the lost members, or do not. Every surviving disk is the same |
 
 ## A second model's check
 

@@ -119,6 +119,6 @@ On an emulated 6.1 with `page_cache`, cached writes and a mapping beside another
 
 | Row | Remedy | Result |
 |---|---|---|
-| K26: a truncation overtakes a writer that sleeps on a page | Take no uninterruptible sleep for a proof | Built, and discarded. One mount wrote a file's last page and loaded from it, while another truncated it. The load raised `SIGBUS` and a write stalled for over 3 s in 3 of 3 runs. With the rule, no load failed and no write took 0.3 s. No test forces the zeros |
+| K26: a truncation overtakes a writer that sleeps on a page | Take no uninterruptible sleep for a proof | Built, and discarded. One mount wrote a file's last page and loaded from it, while another truncated it. The load raised `SIGBUS` and a write stalled for over 3 s in 3 of 3 runs. With the rule, no load failed and no write took 0.3 s. No test forces the zeros. `sendfile-returns-zero-pages` with appends of up to 10 pages, four readers and pauses of 1 ms showed none in 3,496 calls on Linux 7.3 |
 | K27: `sendfile` returns 0 at the old size | Raise the size on every watcher before the commit | Not built. A raise exposes the cached padding of the last page, and gives `SEEK_END` and appends a size that no commit has. `caches/sendfile-ends-at-old-size` is the expected failure |
 | K24: zeros at a growing end | Wait until each runnable thread with a descriptor has run | Not built. It is a new inspection of callers, in every append, and misses other PID namespaces. Cached handles [tear reads](bug-torn-cached-read.md) instead |
