@@ -31,6 +31,10 @@ During a recovery, the message must be that of a timeout or an eviction. For a s
 That error now needs a kill since the descriptor's open. The second was found by reading: the next mount cannot refuse the rename of a file whose buffered writes the killed one has lost,
 so after that mount's error the rename no longer counts as a sync.
 
+**Shifted epochs.** At a load average above 1,000, one run reported that `--at` had read states from 4 s before the expected boundaries. Each was still the last 10 s state before the selected time, as promised.
+The returns of `snapshot create` had moved by the same 4 s, which is one step of the timestamps' offset from the wall clock. No clock was changed, so a stall presumably caused it. The rule had assumed boundaries at multiples of 10 s.
+It keeps that assumption while the times of the project's snapshots confirm it. Otherwise it accepts the 10 s before the selected time, widened by one such step.
+
 **A mistake on the way.** When write buffering was removed, `EIO` was allowed for `lock` and `locked-read` only, and the full plan failed on an `unlock`.
 F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.
 

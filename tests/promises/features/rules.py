@@ -13,6 +13,7 @@ BLOCK_COUNT, BLOCKS_PER_CHUNK = 640, 64
 QUOTAS = {"bytes": 24 * MIB, "files": 150}
 SHORT_TIMEOUT_CLIENTS, SHORT_TIMEOUT_SECONDS = ("m3", "l1"), 5
 CLOCK_TOLERANCE_SECONDS = 1
+EPOCH_SECONDS, CLOCK_OFFSET_STEP_SECONDS = 10, 4
 MAX_STALL_SECONDS = 15  # Beyond the duration of the faults that a call overlaps.
 WRITE_THROUGH_CLIENT = "m4"
 # These can report lost buffered writes. In compare_names, "create" and "replace" include a write and a close.
@@ -38,6 +39,21 @@ def group_lines(lines, key):
     for line in sorted(lines, key=lambda line: line["start"]):
         groups[line.get(key)].append(line)
     return groups
+
+
+def get_undo_interval(time, creations):
+    """Returns the interval of the state that `--at` may read. `creations` are successful calls of `snapshot create`.
+
+    A stall can raise the offset of the timestamps from the wall clock. That shifts the boundaries of the epochs, which
+    the times of later snapshots show, and the result for a time near that change.
+    """
+    later_starts = [call["start"] for call in creations if call["start"] > time + CLOCK_OFFSET_STEP_SECONDS]
+    next_start = min(later_starts, default=None)
+    if next_start and all(call["result"] % EPOCH_SECONDS == 0 for call in creations if call["start"] <= next_start):
+        boundary = time // EPOCH_SECONDS * EPOCH_SECONDS
+        return boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
+    tolerance = CLOCK_TOLERANCE_SECONDS + CLOCK_OFFSET_STEP_SECONDS
+    return time - EPOCH_SECONDS - tolerance, time + tolerance
 
 
 def has_command_error(line, pattern):
@@ -237,13 +253,14 @@ class Checker:
     def check_snapshots(self):
         trees = group_lines(load_lines(self.directory, "change_tree"), "tree")
         lines = load_lines(self.directory, "take_snapshots") + load_lines(self.directory, "read_undo_window")
+        creations = [line for line in lines if line["operation"] == "create" and not line["error"]]
         losses = [fault for fault in self.faults if fault["operation"] == "loss"]
         for change in (change for changes in trees.values() for change in changes):
             self.check_error(change)
         for name, calls in group_lines(lines, "snapshot").items():
             if name[0] == "@":
-                boundary = int(name[1:]) // 10 * 10
-                start, end = boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
+                start, end = get_undo_interval(int(name[1:]), creations)
+                self.figures["undo_times_with_exact_boundary"] += end - start < EPOCH_SECONDS
             else:
                 start, end = calls[0]["start"], calls[0]["end"]
             reads = [call for call in calls if call["operation"] == "read" and not call["error"]]

@@ -290,7 +290,7 @@ def take_snapshots(record, name):
     snapshots = []
     for index in itertools.takewhile(lambda _: is_running(), itertools.count()):
         snapshot = f"{name}-{index}"
-        if not record.run_call(lambda: run_json_command("snapshot", "create", "/history", snapshot) and None,
+        if not record.run_call(lambda: run_json_command("snapshot", "create", "/history", snapshot)["time"],
                                operation="create", client="cli", snapshot=snapshot)["error"]:
             snapshots.append(snapshot)
             read_snapshot(record, name, snapshot)
