@@ -41,6 +41,10 @@ def group_lines(lines, key):
     return groups
 
 
+def get_worker_name(stream_path):
+    return stream_path.rpartition("/")[2].rpartition("-")[0]
+
+
 def get_undo_interval(time, creations):
     """Returns the interval of the state that `--at` may read. `creations` are successful calls of `snapshot create`.
 
@@ -124,7 +128,7 @@ class Checker:
                     end_times.append(end_time + UNFINISHED_WRITE_SECONDS)
         return max(end_times)
 
-    def check_stream(self, calls, reads):
+    def check_stream(self, calls, reads, may_lose_name):
         writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
         attempts = [call for call in calls if call["operation"] == "write"]
         failures = [call for call in calls if call["error"] and call["operation"] in ("write", "fsync", "close")]
@@ -168,7 +172,7 @@ class Checker:
             states = {(view["suffix"], *view["result"].values()) for view in views if not view["error"]}
             min_size = get_saved_size(start)
             max_size = max((call["offset"] + call["length"] for call in attempts if call["start"] < end), default=0)
-            must_exist = not calls[0]["error"] and calls[0]["end"] < start and not any(
+            must_exist = not may_lose_name and not calls[0]["error"] and calls[0]["end"] < start and not any(
                 call["start"] < end for call in unlinks)
             self.check_rule("a snapshot of a stream has one name and a synced prefix", must_exist <= len(states) <= 1
                             and all(min_size <= size == length <= max_size and is_prefix
@@ -212,14 +216,20 @@ class Checker:
                     call["operation"] == "rename" and call["start"] < read["end"] for call in calls), read)
         if calls[0]["error"] is None and not unlinks and (audits := [read for read in reads if "is_audit" in read]):
             suffixes = [read["suffix"] for read in audits if not read["error"]]
-            self.check_rule("a file has one name", suffixes == [""] if renames else len(suffixes) == 1, audits)
+            self.check_rule("a file has one name", (may_lose_name and not suffixes) or (
+                suffixes == [""] if renames else len(suffixes) == 1), audits)
 
     def check_streams(self):
         lines = load_lines(self.directory, "write_streams") + load_lines(self.directory, "read_stream")
-        for group in group_lines(lines, "path").values():
+        # Until the recovery evicts it, a worker can create files on other sets in a directory whose widening is lost.
+        # They then have a name only in /lost+found.
+        loss_time = next((fault["end"] for fault in self.faults if fault["operation"] == "loss"), math.inf)
+        earlier_workers = {get_worker_name(line["path"]) for line in lines if line["start"] < loss_time}
+        for path, group in group_lines(lines, "path").items():
             if calls := [line for line in group if line["operation"] != "read"]:
                 self.figures["streams"] += 1
-                self.check_stream(calls, [line for line in group if line["operation"] == "read"])
+                may_lose_name = calls[0]["start"] > loss_time and get_worker_name(path) in earlier_workers
+                self.check_stream(calls, [line for line in group if line["operation"] == "read"], may_lose_name)
 
     def check_blocks(self):
         all_writes = group_lines(load_lines(self.directory, "overwrite_blocks"), "path")
