@@ -22,7 +22,7 @@ A silence that an overload explains is therefore logged as 0, for page leases to
 **Wrong guesses.** The first four versions of `overload-revokes-write-lease` passed without the fix. In one, no write lease was held.
 The others used publishes, which need several round trips, so the holder's write could overtake most of the burst.
 
-A queue from which the leader receives no request [escaped this fix](bug-undetected-queue-frees-open-files.md).
+A queue from which the leader receives no request [escaped this fix](bug-undetected-queue-frees-open-files.md). So did [a holder's report of an unreachable set](bug-overload-counts-as-partition.md).
 
 **Costs.** On an overloaded set, a dead client's mapped pages and buffered files block others for longer. The space of files that were open when they were unlinked can stay in use until 34 s after the overload.
 A client's request without bulk content has 9 more bytes.

@@ -26,7 +26,7 @@ A mount's kernel caches [directory names](#names-and-attributes-in-the-kernel) a
 |---|---|
 | A holder dies or is cut off | A conflicting call waits at most 1.2 terms. The holder stops answering from its cache before that |
 | The holder of a write lease is silent | A conflicting call waits until it has been silent for 12 s, and for at least 4.8 s from the first recall of any of its leases. The lease is then revoked, and the holder's buffered writes fail with `EIO`. The silence is logged, so a new leader waits only for the rest, and at least 1.2 terms. Without a conflict the lease lasts 5 minutes |
-| It renews the lease, but cannot save its writes | It answers each recall with the owners of its buffered chunks that it cannot reach. The lease is revoked once such a set has answered the leader for 12 s, which is logged too. Otherwise the call waits |
+| It renews the lease, but cannot save its writes | It answers each recall with the owners of its buffered chunks that it cannot reach. The lease is revoked once another such set has answered the leader for 12 s without a long queue. That time is logged too. Otherwise the call waits |
 | Planned stop, [handover](replication.md#handover-and-placement) or slot handoff | A change recalls the holders that the log names. It waits 1.2 terms from the takeover only for one that does not answer, or has ended within the last 15 s |
 | Failover | The same. A write or truncation also waits until 0.96 s after the election, because a watch is unlogged for its first 0.2 s. That excludes a file created since, and one that a mount has created or written and still has open |
 

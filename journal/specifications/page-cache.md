@@ -152,7 +152,7 @@ and mappings are closed. Meanwhile only one client at a time holds each 4 KiB pa
 | A write, truncation or `fallocate` starts beyond the first page | One read of the size. If it extends the file, the former last page moves to its client |
 | Failover or migration | A delay of up to 1 s. Page leases are in the replicated log |
 | A holder is silent for 12 s and another client needs one of its pages | The holder is fenced. Its unsynced stores are lost, and its next `msync`, `fsync` or `close` fails with `EIO`. See [Lost stores](#lost-stores) |
-| A holder cannot release a page because it cannot reach another set | It is fenced after 11 to 14 s if that set answers the file's leader. A failover restarts the period. If the set is down, the others wait |
+| A holder cannot release a page because it cannot reach another set | It is fenced after 11 to 14 s if that set answers the file's leader. A failover restarts the period, and the holder's silence does not count. If the set is down, or its queue explains a silence of over 12 s, the others wait |
 | A file grows while a mount still applies a smaller size | The change waits for that mount. After 15 s it fails with `ETIMEDOUT`, although it has taken effect |
 | That mount reads into its page cache from a set that does not answer | The change waits about 1 s, or 5 s if the read starts below the smaller size. In that case, reads into the page cache beyond that size fail after 3 s, until the first read has ended |
 | A mount with modified pages extends the file with `truncate` while another client shrinks it | The call can fail with `EBUSY` after 3 s if the mount has modified a page at or beyond the smaller size. If it has only read such a page, both calls can take 2 s |

@@ -14,6 +14,8 @@ constexpr int kRecallRepeatCount = 5;
 constexpr int kMaxInheritedRenewalCount = kMaxMissedPageRenewalCount - 3;
 // A holder reports a stalled release after one period.
 constexpr int kMaxPartitionedPeriodCount = kMaxMissedPageRenewalCount - 1;
+// In periods. A renewal follows the previous one after a period and a round trip.
+constexpr int kMaxPartitionReportAge = 2;
 // Fencing can lose stores, so without a conflict it waits this long. Until then every access needs a lease.
 constexpr int kAbandonedRenewalCount = 300;
 // A holder that is forgotten gets a new timeout when its pages are needed.
@@ -47,7 +49,12 @@ Task<> PageLeaseManager::count_missed_renewals() {
           holder.missed_renewal_count == kMaxInheritedRenewalCount && silence < holder.max_live_silence;
       if (!renewing_ids_.contains(lease_id))
         ++(is_excused ? holder.excused_renewal_count : holder.missed_renewal_count);
-      holder.partitioned_period_count = holder.is_partitioned ? holder.partitioned_period_count + 1 : 0;
+      // A report says nothing about the silence that follows it, which has its own limit.
+      if (!holder.is_partitioned) {
+        holder.partitioned_period_count = 0;
+      } else if (holder.missed_renewal_count <= kMaxPartitionReportAge) {
+        ++holder.partitioned_period_count;
+      }
       if (std::exchange(holder.has_blocked_in_period, false)) ++holder.blocking_period_count;
     }
     std::erase_if(holders_,

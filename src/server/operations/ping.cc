@@ -1,5 +1,6 @@
 // Succeeds if the recipient leads its set, and owns the request's slots if it has any.
 #include "protocol/access_time_loss.h"
+#include "protocol/lease_terms.h"
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 #include "state/namespace/logical_clock.h"
@@ -52,7 +53,9 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     SHOAL_CO_TRY(co_await wait_for_commits(leader.context));
   }
   if (call.request.ping().checks_access_times()) SHOAL_CO_TRY(co_await date_access_time_loss(leader.context));
-  co_return co_await serve_read(leader, call);
+  SHOAL_CO_TRY(co_await serve_read(leader, call));
+  call.reply.response.set_is_contended(leader.overload.get_max_live_silence() > kWriteLeaseTimeout);
+  co_return {};
 }
 
 }  // namespace
