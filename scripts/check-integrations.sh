@@ -31,7 +31,8 @@ for check; do
   case $check in
     samba)
       test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies
-        samba-lists-removed-snapshot-as-empty samba-rmdir-ends-connection listing-check-rejects-removed-directory)
+        samba-lists-removed-snapshot-as-empty samba-rmdir-ends-connection listing-check-rejects-removed-directory
+        gateway-listing-omits-lost-file.samba)
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
@@ -43,7 +44,8 @@ for check; do
         s3-delete-{of-private-key-succeeds,removes-parent-directories}
         s3-download-mixes-renamed-versions s3-rename-of-large-object-fails s3-gateway-spins-after-change
         s3-download-has-etag-of-replaced-file{,.unconditional} s3-deleted-prefix-blocks-key{,.removed}
-        s3-upload-blocks-other-bucket s3-suffix-range-has-type-of-error)
+        s3-upload-blocks-other-bucket s3-suffix-range-has-type-of-error
+        gateway-listing-omits-lost-file{,.bucket} s3-upload-ignores-headers{,.signed})
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge rclone=1.73
       install_packages s3-gateway
       extract_package nginx

@@ -21,6 +21,8 @@ def check_promise():
         write_file(source_path := TEST_DIRECTORY + "/source", content)
         header = "x-amz-checksum-crc32: " + encode_checksum(content)
         status = send_s3_request("sheet.csv", "-T", source_path, "-H", header)[0]
+        if status == 501:
+            status = send_s3_request("sheet.csv", "-T", source_path)[0]
         require(status == 200, f"the upload gave status={status}")
 
     upload_content(b"old")

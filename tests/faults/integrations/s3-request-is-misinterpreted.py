@@ -9,12 +9,16 @@ from harness.processes import USER_ID
 
 PUT = "-X", "PUT", "--data-binary", "new"
 ETAG = '"' + hashlib.md5(b"old").hexdigest() + '"'
+EARLIER_TIME = "Sat, 01 Jan 2000 00:00:00 GMT"
 # None of these may change the object `directory/\u00e9`. The last field is the expected status.
 REQUESTS = [
     ("directory/%C3%A9?tagging=", PUT, 501),
     ("directory/%C3%A9?tagging=", ("-X", "DELETE"), 501),
     ("directory/%C3%A9", (*PUT, "-H", "If-None-Match: *"), 501),
     ("directory/%C3%A9", (*PUT, "-H", 'If-Match: "other"'), 501),
+    ("directory/%C3%A9", (*PUT, "-H", "If-Unmodified-Since: " + EARLIER_TIME), 501),
+    ("directory/%C3%A9", ("-X", "DELETE", "-H", "x-amz-if-match-size: 0"), 501),
+    ("directory/%C3%A9", ("-X", "DELETE", "-H", "x-amz-if-match-last-modified-time: " + EARLIER_TIME), 501),
     ("directory/%C3%A9/", ("-X", "DELETE"), 501),
     ("directory//%C3%A9", PUT, 501),
     ("other/../directory/%C3%A9", PUT, 501),
