@@ -46,7 +46,7 @@ The descriptor is opened before the inode becomes dirty. It is read-only, becaus
 
 The descriptor is in a detached copy of the mount, from `open_tree` or from a mount namespace whose only process has exited. So `umount` succeeds, but the file system
 lives until the close. Closing after each file would cost an arming for each. The thread therefore polls `mountinfo`, and after any change the barrier is disarmed
-with the last writable handle.
+with the last writable handle. With the option `sync`, that [waits for the unmount](bug-closed-sentinel-fails-syncfs.md).
 
 Mounts were ended during a loop of `syncfs` calls by `SIGTERM`, by `SIGKILL` of one or all processes, or by an abort, half of them with the option `sync`.
 None of 64 on Linux 7.3 or 8 on Linux 6.1 warned or hung. With `open_tree` made to fail, `umount` succeeded at once after `close` and `munmap`.

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -22,6 +23,11 @@ bool is_in_mount_table(const FileDescriptor& directory) {
   struct statx status = {};
   return ::statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_MNT_ID, &status) != 0 ||
          read_mount_table().contains(static_cast<int>(status.stx_mnt_id));
+}
+
+bool is_device_mounted(dev_t device) {
+  return std::ranges::any_of(read_mount_table(),
+                             [device](const auto& entry) { return entry.second.device == device; });
 }
 
 // False on a read-only mount point. A bind mount of the same file system can be writable.
@@ -73,7 +79,9 @@ int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id,
   if (!close_requests || !mount_table) return errno;
   const FileDescriptor directory = open_directory(mount_point);
   if (!directory) return errno;
-  has_mount_table_changed_ = !open_mount_root(mount_point);
+  // With `skips_fsync` the inode is bad, so closing it while it is dirty makes the next syncfs fail.
+  const auto may_be_unmounted = [&] { return !skips_fsync || !is_device_mounted(mount_point.device); };
+  has_mount_table_changed_ = !open_mount_root(mount_point) && may_be_unmounted();
   blocks_unmount_ = is_in_mount_table(directory) && !try_detach_directory(directory);
   std::error_code error;
   directory_path_ =
@@ -92,7 +100,7 @@ int SentinelHolder::hold_sentinel(const MountPoint& mount_point, NodeId node_id,
     struct statx status = {};
     ::statx(directory.get(), "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_MODE, &status);
     ::poll(events.data(), has_mount_table_changed_ ? 1 : events.size(), -1);
-    if (events[1].revents != 0) has_mount_table_changed_ = true;
+    if (events[1].revents != 0 && may_be_unmounted()) has_mount_table_changed_ = true;
   }
   return 0;
 }
