@@ -117,7 +117,7 @@ The watchdog has these limits:
 
 The kernel applies a size in the thread of the call, at any time after the reply. The mount relies on a size only after a proof: from `statx`, the inode's lock,
 or the state of that thread. For the first two it must reach the file, by a path, a descriptor in `/proc` or, with `CAP_SYS_ADMIN`, a new detached mount.
-So it cannot reach a file whose descriptors it may not use if it is unprivileged and lazily unmounted, or while its root is locked.
+So it cannot reach a file whose descriptors it may not use if it is unprivileged and lazily unmounted, or while its root is locked. A file that is being opened has no descriptor yet.
 
 | Event | Effect |
 |---|---|
