@@ -39,7 +39,7 @@ Whoever needs a proof starts the lock's acquisition first. A request that arrive
 
 A pass after a SETATTR waits for one barrier. On an overloaded host, a LOOKUP after a change of permissions, and another client's write, can wait up to 5 s instead of failing later.
 
-The single `EBUSY` of `stat` in K104 fits the first row, and K133's failures in a row fit the fourth. Neither was reproduced, and K104's `ftruncate` stays undiagnosed.
+The single `EBUSY` of `stat` in K104 fits the first row. It was not reproduced, and K104's `ftruncate` stays undiagnosed. K133 had [another cause](bug-append-test-exceeds-its-timeout.md).
 If another call holds the root's lock for over 50 ms, the first `chgrp` or `chmod` of a new owner outside the PID namespace is still checked without its supplementary groups.
 
 ## The test of the kind

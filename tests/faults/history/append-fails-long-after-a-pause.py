@@ -1,5 +1,5 @@
 """A plain O_APPEND write on a healthy mount must succeed. With --control, the mount was not paused earlier."""
-# Properties: seconds=150 cores=6 lock=process_ids_2 timeout=170
+# Properties: seconds=150 cores=6 lock=process_ids_2
 import collections
 import errno
 import os
@@ -11,7 +11,8 @@ import time
 from harness import IS_CONTROL, BridgedCluster, log, run_test
 
 FILE_COUNT = 300
-APPENDER = 'exec 3>>"$0"; for i in $(seq 16); do echo other >&3; if [ $i = 3 ]; then echo; fi; done'
+MAX_SECONDS_PER_FILE = 15
+APPENDER = 'exec 3>>"$0"; for i in $(seq 16); do echo other >&3 || exit; if [ $i = 3 ]; then echo; fi; done'
 
 
 def check_appends():
@@ -31,6 +32,7 @@ def check_appends():
 
     results = collections.Counter()
     for index, descriptor in enumerate(descriptors):
+        start_time = time.monotonic()
         appenders = [
             subprocess.Popen(["sh", "-c", APPENDER, f"{root}/log{index}"], stdout=subprocess.PIPE) for root in others
         ]
@@ -43,6 +45,10 @@ def check_appends():
             results[errno.errorcode[error.errno]] += 1
         for appender in appenders:
             appender.communicate()
+        if any(appender.returncode != 0 for appender in appenders):
+            return f"a shell's append to log{index} failed"
+        if (duration := time.monotonic() - start_time) > MAX_SECONDS_PER_FILE:
+            return f"the appends to log{index} took {duration:.0f} s"
     log(f"appends 30 s or more after the pause: {dict(results)}")
     return FILE_COUNT - results["success"]
 
