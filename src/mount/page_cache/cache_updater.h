@@ -66,7 +66,7 @@ class CacheUpdater {
   Task<> fetch_size();
   // Ends the expiry of the size, unless the watch cannot be renewed.
   Task<> restore_expired_size();
-  // For the shrink of the watchdog's size. Returns null instead once a call needs the file.
+  // For the requests and the shrink after an expiry. Returns null instead once a call needs the file.
   Task<Semaphore::Permit> acquire_background_permit();
   Task<> shrink_kernel_size();
   Task<> remove_outdated_pages(PageRanges pages);
