@@ -5,6 +5,7 @@ Found by a model that tested the operator's tools independently. After a revival
 **Cause.** `stat` of that name gives `EIO`. Samba and `sftp-server` skip the name, and the preloaded library tested only the directory.
 
 **Fix.** If `readdir` is called with `errno` set to `EIO`, the library repeats the `stat` of the previous name, and ends the process if that gives `EIO`.
+On a read-only mount it does the same for `ESTALE`, which a snapshot gives in the slots of a revived set.
 This relies on the caller's leaving `errno` unchanged, which the test checks for the documented versions.
 
 | Attempt | Result |
@@ -14,4 +15,4 @@ This relies on the caller's leaving `errno` unchanged, which the test checks for
 
 **Costs.** Until `shoal fsck --accept`, S3 listings and deletions below that directory fail too, because rclone lists each ancestor.
 
-**Tests.** `gateway-listing-omits-lost-file` and its variants `samba` and `bucket`.
+**Tests.** `gateway-listing-omits-lost-file` and its variants `samba`, `bucket` and `snapshot`.

@@ -32,7 +32,7 @@ for check; do
     samba)
       test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies
         samba-lists-removed-snapshot-as-empty samba-rmdir-ends-connection listing-check-rejects-removed-directory
-        gateway-listing-omits-lost-file.samba)
+        gateway-listing-omits-lost-file.{samba,snapshot})
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)

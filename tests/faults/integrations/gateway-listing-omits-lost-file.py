@@ -3,8 +3,9 @@ gives EIO. A mirroring client that gets a listing without that name deletes the 
 
 Trigger: set 2 is revived from a member that missed the file's creation. With --control, that member has the file.
 The gateway is S3, or Samba with --samba. With --bucket, the file is beside a bucket, which must not appear missing.
+With --snapshot, Samba shares a snapshot from before the revival, in which the name gives ESTALE.
 """
-# Properties: seconds=60 variant=samba,bucket
+# Properties: seconds=60 variant=samba,bucket,snapshot
 import os
 import signal
 import sys
@@ -31,6 +32,7 @@ from harness import (
 )
 
 MIRROR_DIRECTORY = TEST_DIRECTORY + "/mirror"
+IS_SNAPSHOT = "--snapshot" in sys.argv
 
 
 def check_promise():
@@ -50,14 +52,19 @@ def check_promise():
     write_file(writer + staging + "/result", b"result")
     os.rename(writer + staging + "/result", writer + bucket + "/result")
     run_command("cp", "-a", writer + bucket, MIRROR_DIRECTORY)
+    if IS_SNAPSHOT:
+        cluster.run_checked("snapshot", "create", "/", "nightly")
     cluster.run_checked("fsck")
     cluster.revive_set(2, survivor, lost_members)
     require(cluster.wait_until_healthy(120), "the revived set is not healthy")
 
-    mount = mount_gateway_volume(cluster)
+    if IS_SNAPSHOT:
+        mount = cluster.mount_volume(options="allow_other,snapshot=nightly")
+    else:
+        mount = mount_gateway_volume(cluster)
     require("result" in os.listdir(mount + bucket), "the mount does not list the file")
     log("stat on the mount:", get_call_result(os.stat, mount + bucket + "/result"))
-    if "--samba" in sys.argv:
+    if "--samba" in sys.argv or IS_SNAPSHOT:
         start_samba(mount + bucket)
         result = run_command(*SMB_CLIENT_COMMAND, "ls", check=False)
         log(result.stdout, result.stderr)
