@@ -4,7 +4,7 @@
 |---|---|---|---|
 | A host crashes after `sync` or `syncfs`, or a mount and its watchdog are killed during `syncfs`: a mount that receives SYNCFS | `mount/syncfs-overlaps-kill-of-mount.all-processes` | Fixed | `fuse_sync_fs` succeeds only with the mount's reply, which follows the save ([design](fuseblk.md)). The test passes without its marker. Its race is rare: 69df01d7 also passed 7 of 7 runs. `mount/syncfs-misses-stopped-mount` tests the rule itself, and fails there. No test calls `sync` |
 | The same with the barrier: a crash after `sync` | None, because `sync` waits for the stopped mounts of concurrent tests | No fix is possible on kernels with that flag. [A second model](verdicts-size.md#check-by-a-second-model) could not refute it | With `SB_I_NO_DATA_INTEGRITY`, `sync_inodes_sb` only wakes the flusher, and `fuse_sync_fs` returns 0 without a request. So `sync` waits for no reply, and a store sends no request. Only refusing shared writable mappings would close it, which breaks SQLite. On Debian's 6.12.124, `sync` did wait for a stopped mount |
-| The same with the barrier: a kill during `syncfs` | `mount/barrier-misses-kill-during-syncfs` | A clear error, in part | It failed on Linux 6.12, where `fuse_send_writepage` drops a page without an error once the connection has ended, and now passes there. A second sentinel keeps a WRITE unanswered, whose abort records an error. That kernel writes a copy of the page, so the mapping can end at once; [the earlier prototype](bug-buffered-writes.md) kept it, which made `remount,ro` fail. Open if the abort is preempted between the barrier's SETATTR and that WRITE. Open from Linux 6.15, where an unanswered request can time out or block `munmap`; 7.3 reports the error by itself |
+| The same with the barrier: a kill during `syncfs` | `mount/barrier-misses-kill-during-syncfs` | A clear error, in part | It failed on Linux 6.12, where `fuse_send_writepage` drops a page without an error once the connection has ended, and now passes there. A second sentinel keeps a WRITE unanswered, whose abort records an error. That kernel writes a copy of the page, so the mapping can end at once; [the earlier prototype](bug-buffered-writes.md) kept it, which made `remount,ro` fail. Open if the abort is preempted between the barrier's SETATTR and that WRITE. Open from Linux 6.15, where an unanswered request can time out or block `munmap`, and the test fails on 6.18; 7.3 reports the error by itself |
 | The same with the barrier: `syncfs` under heavy writeback | None | Open | It is known [from reading only](syncfs.md#what-remains) |
 | A mount has no writable directory: one that receives SYNCFS | `mount/writable-file-bind-gives-sigbus` | Fixed | It arms no barrier. The test failed before |
 | The same on a mount with the barrier | `mount/writable-file-bind-gives-sigbus.barrier` | Open | The marker has moved to this variant |
