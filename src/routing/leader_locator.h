@@ -116,7 +116,8 @@ class LeaderLocator {
     // Since the last answer without refuses_sender.
     std::optional<MonotonicTime> first_refusal_time;
     std::optional<MonotonicTime> next_standby_time;
-    Duration round_trip_time{0};  // Of the last probe of the leader, or of a faster attempt since then.
+    // Of the last probe of the leader, or of a faster attempt since then. Zero again after an idle period.
+    Duration round_trip_time{0};
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
     std::map<std::pair<Address, Address>, PendingProbes> probed_routes;  // By destination and relay.
     MonotonicTime next_round_time;                                       // Applies while a probe is overdue.
