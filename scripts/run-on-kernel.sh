@@ -33,7 +33,7 @@ build_initramfs() {
   cp /bin/busybox root/bin/
   local module path
   for module in virtio virtio_ring virtio_pci_{legacy,modern}_dev virtio_pci netfs fscache 9pnet 9pnet_virtio 9p fuse loop \
-    crc16 crc32c_generic mbcache jbd2 ext4; do
+    crc16 crc32c_generic mbcache jbd2 ext4 libcrc32c nfnetlink nf_tables llc stp bridge veth; do
     path=$(find package -name "$module.ko*" -print -quit)
     [[ -n $path ]] || continue # It is built in.
     xz --decompress --stdout --force "$path" >"root/modules/$module.ko"
