@@ -5,6 +5,7 @@
 
 #include <regex>
 
+#include "base/common/escape.h"
 #include "base/settings/quantity.h"
 
 namespace shoal {
@@ -56,6 +57,15 @@ void set_examples(CLI::App& command, const std::vector<std::string>& examples) {
 std::string get_examples(const CLI::App& command) {
   return absl::StrReplaceAll(command.get_footer().substr(kExamplesHeading.size()), {{"\n  ", "\n"}})
       .substr(1);
+}
+
+std::string check_volume_path(const std::string& path) {
+  if (path.empty()) return "the path is empty";
+  if (path.starts_with('/')) return "";
+  return fmt::format(
+      "\"{}\" is relative: expected a path that starts with / at the root of the volume, without the mount "
+      "point",
+      escape_name(path));
 }
 
 void fail_command(const CLI::App& command, const Error& error, int exit_code) {

@@ -43,6 +43,9 @@ std::string get_examples(const CLI::App& command);
 // and 0.
 void normalize_integer_options(CLI::App& command);
 
+// For CLI::Option::check. Refuses a relative `path`, which the caller may mean from the working directory.
+std::string check_volume_path(const std::string& path);
+
 // An error of `parse` is a usage error. `value` is a T, or an optional one.
 template <typename T>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, auto& value,

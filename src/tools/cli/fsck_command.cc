@@ -217,8 +217,10 @@ void add_fsck_command(CLI::App& parent) {
       .add_option(
           "--accept", *accepted_paths,
           "Instead of a check, make the suspect files at or below PATH readable, and remove the names "
-          "of lost files. If PATH is a suspect project, only clear that mark")
+          "of lost files. If PATH is a suspect project, only clear that mark. PATH starts with / at "
+          "the root of the volume, without the mount point")
       ->type_name("PATH")
+      ->check(check_volume_path)
       ->excludes("--repair", "--scrub", "--require-all-replicas");
 }
 

@@ -27,7 +27,6 @@ Task<Status> run_action(const AdminContext& context, ProjectAction action) {
 }
 
 std::string normalize_path(const std::string& text) {
-  if (text.empty()) throw CLI::ValidationError("PATH", "the path is empty");
   const std::filesystem::path relative_path = std::filesystem::path(text).relative_path();
   const std::filesystem::path path = ("/" / relative_path).lexically_normal();
   return path.has_filename() ? path : path.parent_path();
@@ -43,9 +42,11 @@ CLI::App& add_project_action(CLI::App& parent, const std::string& name, const st
 }
 
 CLI::Option* add_project_path(CLI::App& command, std::string& path) {
-  return command.add_option_function<std::string>(
-      "PATH", [&path](const std::string& text) { path = normalize_path(text); },
-      "Path from the root of the volume, without the mount point");
+  return command
+      .add_option_function<std::string>(
+          "PATH", [&path](const std::string& text) { path = normalize_path(text); },
+          "Starts with / at the root of the volume, without the mount point")
+      ->check(check_volume_path);
 }
 
 }  // namespace shoal
