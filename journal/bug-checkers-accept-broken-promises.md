@@ -33,10 +33,13 @@ so after that mount's error the rename no longer counts as a sync.
 
 **Shifted epochs.** At a load average above 1,000, one run reported that `--at` had read states from 4 s before the expected boundaries. Each was still the last 10 s state before the selected time, as promised.
 The returns of `snapshot create` had moved by the same 4 s, which is one step of the timestamps' offset from the wall clock. No clock was changed, so a stall presumably caused it. The rule had assumed boundaries at multiples of 10 s.
-It keeps that assumption while the times of the project's snapshots confirm it. Otherwise it accepts the 10 s before the selected time, widened by one such step.
+It keeps that assumption while the times of the project's snapshots confirm it. Otherwise it accepts the 10 s and one such step before the selected time.
+The first version also accepted one step after that time, against U3, as a model that read it found.
 
 **A lost widening.** In one slow run of the variant `recovery`, a directory reached the widening threshold while the survivor was down. Two files that were created in it on other sets, after the set had stopped
 and before the fence, were then in `/lost+found`, as the manual says. The rules expected their names, since their calls had not overlapped the loss. They now permit that for the creations of that interval only.
+The first version would have accepted a freed file too, as the same reader found. The audit must now find a file in `/lost+found` that is a prefix of the stream and has all its saved bytes.
+An empty file there counts for one stream. The rule does not check that a widening took place.
 
 **A mistake on the way.** When write buffering was removed, `EIO` was allowed for `lock` and `locked-read` only, and the full plan failed on an `unlock`.
 F10 promises `EIO` for all I/O and lock calls on a file whose locks have expired, so the rule now names `unlock` and `locked-write` too.

@@ -145,11 +145,14 @@ class Run:
         client, record = connect_client("library"), Record("read_streams.audit")
         lines = load_lines(RECORD_DIRECTORY, "write_streams")
         paths = {line["path"] for line in lines} - {line["path"] for line in lines if line["operation"] == "unlink"}
+        missing_paths = set(paths)
         for path in paths:
             for suffix in ("", ".tmp"):
-                if workloads.read_stream(record, client, path, suffix, is_audit=True)["error"] == "EIO":
+                if (read := workloads.read_stream(record, client, path, suffix, is_audit=True))["error"] == "EIO":
                     self.cluster.run_admin("fsck", "--accept", path + suffix, is_quiet=True)
-                    workloads.read_stream(record, client, path, suffix, is_audit=True, was_suspect=True)
+                    read = workloads.read_stream(record, client, path, suffix, is_audit=True, was_suspect=True)
+                if not read["error"]:
+                    missing_paths.discard(path)
         lines, record = load_lines(RECORD_DIRECTORY, "take_snapshots"), Record("take_snapshots.audit")
         snapshots = {line["snapshot"] for line in lines if line["operation"] == "create" and not line["error"]}
         for snapshot in snapshots - {line["snapshot"] for line in lines if line["operation"] == "remove"}:
@@ -157,7 +160,7 @@ class Run:
         if any(line["operation"] == "loss" for line in load_lines(RECORD_DIRECTORY, "faults")):
             self.cluster.run_admin("fsck")
             self.cluster.run_admin("fsck", "--accept", "/")
-            restore_lost_streams(client)
+            restore_lost_streams(client, missing_paths)
         elif any(line["operation"] == "revive_set" for line in load_lines(RECORD_DIRECTORY, "faults")):
             # A revival marks the projects of its set even without a loss.
             faults = json.loads(self.cluster.run_admin("fsck", "--json").stdout)["faults"]
@@ -175,9 +178,13 @@ class Run:
                              operation="fsck", silent_clients=[])
 
 
-def restore_lost_streams(client):
-    """Moves the files of the project /streams back from /lost+found, where they still count towards its usage."""
+def restore_lost_streams(client, missing_paths):
+    """Compares each file in /lost+found with the streams of `missing_paths`. Moves those of the project /streams back,
+    since they still count towards its usage.
+    """
+    record = Record("read_lost_files.audit")
     for name in client.list_names("/lost+found") if "lost+found" in client.list_names("/") else []:
+        workloads.read_lost_file(record, client, "/lost+found/" + name, missing_paths)
         result = get_call_result(client.change_path, "rename", "/lost+found/" + name, "/streams/0/" + name)
         require(result in ("success", "EXDEV"), f"the rename of /lost+found/{name} gave {result}")
         log(f"the rename of /lost+found/{name} gave {result}")

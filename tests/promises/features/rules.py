@@ -45,6 +45,18 @@ def get_worker_name(stream_path):
     return stream_path.rpartition("/")[2].rpartition("-")[0]
 
 
+def match_lost_file(lost_files, stream_path):
+    """Returns the length of the longest of `lost_files` that is a prefix of the stream, or None.
+
+    An empty file is a prefix of every stream, so its match removes it from `lost_files`.
+    """
+    files = [file for file in lost_files if stream_path in file["stream_paths"]]
+    length = max((file["length"] for file in files), default=None)
+    if length == 0:
+        lost_files.remove(files[0])
+    return length
+
+
 def get_undo_interval(time, creations):
     """Returns the interval of the state that `--at` may read. `creations` are successful calls of `snapshot create`.
 
@@ -56,8 +68,7 @@ def get_undo_interval(time, creations):
     if next_start and all(call["result"] % EPOCH_SECONDS == 0 for call in creations if call["start"] <= next_start):
         boundary = time // EPOCH_SECONDS * EPOCH_SECONDS
         return boundary - CLOCK_TOLERANCE_SECONDS, boundary + CLOCK_TOLERANCE_SECONDS
-    tolerance = CLOCK_TOLERANCE_SECONDS + CLOCK_OFFSET_STEP_SECONDS
-    return time - EPOCH_SECONDS - tolerance, time + tolerance
+    return time - EPOCH_SECONDS - CLOCK_OFFSET_STEP_SECONDS - CLOCK_TOLERANCE_SECONDS, time + CLOCK_TOLERANCE_SECONDS
 
 
 def has_command_error(line, pattern):
@@ -128,7 +139,8 @@ class Checker:
                     end_times.append(end_time + UNFINISHED_WRITE_SECONDS)
         return max(end_times)
 
-    def check_stream(self, calls, reads, may_lose_name):
+    def check_stream(self, calls, reads, lost_length):
+        """`lost_length` is the length of the file in /lost+found that may replace the stream's name, or None."""
         writes = [call for call in calls if call["operation"] == "write" and not call["error"]]
         attempts = [call for call in calls if call["operation"] == "write"]
         failures = [call for call in calls if call["error"] and call["operation"] in ("write", "fsync", "close")]
@@ -160,6 +172,8 @@ class Checker:
                 call["operation"] == "fsync" or call["error"] in KILLED_MOUNT_ERRORS for call in failures):
             syncs += renames
         saved_size = get_saved_size(math.inf)
+        is_in_lost_and_found = lost_length is not None and lost_length >= saved_size
+        self.figures["streams_in_lost_and_found"] += is_in_lost_and_found
         boundaries = {0} | {call["offset"] + call["length"] for call in attempts}
         for views in group_lines([read for read in reads if "snapshot" in read], "snapshot").values():
             start, end = views[0]["interval"]
@@ -172,7 +186,7 @@ class Checker:
             states = {(view["suffix"], *view["result"].values()) for view in views if not view["error"]}
             min_size = get_saved_size(start)
             max_size = max((call["offset"] + call["length"] for call in attempts if call["start"] < end), default=0)
-            must_exist = not may_lose_name and not calls[0]["error"] and calls[0]["end"] < start and not any(
+            must_exist = not is_in_lost_and_found and not calls[0]["error"] and calls[0]["end"] < start and not any(
                 call["start"] < end for call in unlinks)
             self.check_rule("a snapshot of a stream has one name and a synced prefix", must_exist <= len(states) <= 1
                             and all(min_size <= size == length <= max_size and is_prefix
@@ -216,20 +230,23 @@ class Checker:
                     call["operation"] == "rename" and call["start"] < read["end"] for call in calls), read)
         if calls[0]["error"] is None and not unlinks and (audits := [read for read in reads if "is_audit" in read]):
             suffixes = [read["suffix"] for read in audits if not read["error"]]
-            self.check_rule("a file has one name", (may_lose_name and not suffixes) or (
+            self.check_rule("a file has one name", (is_in_lost_and_found and not suffixes) or (
                 suffixes == [""] if renames else len(suffixes) == 1), audits)
 
     def check_streams(self):
         lines = load_lines(self.directory, "write_streams") + load_lines(self.directory, "read_stream")
         # Until the recovery evicts it, a worker can create files on other sets in a directory whose widening is lost.
-        # They then have a name only in /lost+found.
+        # They then have a name only in /lost+found, where the audit must find their saved content.
+        lost_files = [line["result"] for line in load_lines(self.directory, "read_lost_files") if not line["error"]]
         loss_time = next((fault["end"] for fault in self.faults if fault["operation"] == "loss"), math.inf)
         earlier_workers = {get_worker_name(line["path"]) for line in lines if line["start"] < loss_time}
         for path, group in group_lines(lines, "path").items():
             if calls := [line for line in group if line["operation"] != "read"]:
                 self.figures["streams"] += 1
-                may_lose_name = calls[0]["start"] > loss_time and get_worker_name(path) in earlier_workers
-                self.check_stream(calls, [line for line in group if line["operation"] == "read"], may_lose_name)
+                lost_length = None
+                if not calls[0]["error"] and calls[0]["start"] > loss_time and get_worker_name(path) in earlier_workers:
+                    lost_length = match_lost_file(lost_files, path)
+                self.check_stream(calls, [line for line in group if line["operation"] == "read"], lost_length)
 
     def check_blocks(self):
         all_writes = group_lines(load_lines(self.directory, "overwrite_blocks"), "path")

@@ -30,8 +30,12 @@ def get_pattern():
     return hashlib.shake_128(b"pattern").digest(MAX_STREAM_SIZE + 8 * MIB)
 
 
+def get_pattern_offset(path):
+    return zlib.crc32(path.encode()) % (4 * MIB)
+
+
 def get_stream_content(path, offset, length):
-    offset += zlib.crc32(path.encode()) % (4 * MIB)
+    offset += get_pattern_offset(path)
     return get_pattern()[offset:offset + length]
 
 
@@ -47,6 +51,18 @@ def read_stream(record, client, path, name_suffix="", **fields):
 
     return record.run_call(lambda: use_file(client, path + name_suffix, os.O_RDONLY, read_content), operation="read",
                            client=client.name, path=path, suffix=name_suffix, **fields)
+
+
+def read_lost_file(record, client, path, stream_paths):
+    """Records the length of the file at `path`, and those of `stream_paths` whose content starts with the file's."""
+    def read_content(file):
+        content = bytearray()
+        while data := client.read_range(file, MIB, len(content)):
+            content += data
+        return dict(length=len(content), stream_paths=[
+            stream for stream in stream_paths if get_pattern().startswith(content, get_pattern_offset(stream))])
+
+    record.run_call(lambda: use_file(client, path, os.O_RDONLY, read_content), operation="read", path=path)
 
 
 def write_stream(record, client, path):
