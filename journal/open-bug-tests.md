@@ -16,7 +16,7 @@ Each passes with `--control`. None of those rows turned out to be fixed.
 | K116: the internal `open` | `caches/file-watch-reports-internal-open` |
 | A symbolic link before the last name is replaced | `mount/replaced-parent-link-gives-old-mtime` |
 | K41: a failed rename's destination shows as deleted | `mount/hidden-rename-shows-destination-as-deleted` |
-| A lookup times out before Linux 7.3 | `mount/lookup-timeout-detaches-file-mount`. It failed in one run on 6.12, and passes on 7.3 |
+| A lookup times out before Linux 7.3 | `mount/lookup-timeout-detaches-file-mount`. It must pass on 7.3, and fail as expected in CI's guest with 6.12. Its marker first had `may_pass`, so that it could fail on no kernel; it now has `before_linux` |
 | K44: a bit flips in RocksDB's block cache | `durability/flipped-cached-key-hides-file` |
 | K55: a revoked name is issued again | `access/reissued-revoked-name-is-accepted` |
 | K52: one credential takes all connections | `access/read-only-clients-exclude-writer` |

@@ -20,7 +20,8 @@ squash_tests=(mount/refused-lookup-unhashes-open-files access/squashed-root-{use
 CORE_COUNT=4 start_guest 6.12 caches/growth-beside-recall-kills-users-of-mapping
 start_guest 6.12 caches/writeback-during-arming-disables-mappings mount/watchdog-lock-blocks-exit-on-old-kernel \
   mount/failed-rmdir-detaches-mount
-start_guest 6.12 "${squash_tests[@]}" mount/refused-lookup-gives-eintr-for-good mount/busy-job-fails-stat-of-rewritten-file
+start_guest 6.12 "${squash_tests[@]}" mount/refused-lookup-gives-eintr-for-good mount/busy-job-fails-stat-of-rewritten-file \
+  mount/lookup-timeout-detaches-file-mount
 start_guest 6.18 "${squash_tests[@]}" mount/exec-after-{mapped-store,asynchronous-read}-deadlocks-mount
 
 failure_count=0

@@ -95,6 +95,8 @@ def main():
 
     marker_path = SUITE_DIRECTORY / "expected_failures" / os.path.basename(options.test)
     marker = tomllib.loads(marker_path.read_text()) if marker_path.exists() and not options.control else None
+    if marker and "before_linux" in marker:
+        marker = marker if parse_version(os.uname().release) < parse_version(marker["before_linux"]) else None
     arguments = [f"--{variant}"] * bool(variant) + ["--control"] * options.control
     for _ in range(MAX_ATTEMPT_COUNT):
         outcome, description = run_attempt(script, arguments, properties.get("timeout", DEFAULT_TIMEOUT_SECONDS))
