@@ -1,4 +1,4 @@
-# A gateway's listing omitted a lost file
+# A gateway's listing omitted a lost file (partly open)
 
 Found by a model that tested the operator's tools independently. After a revival, both gateways listed a directory without the name of a lost file. `rclone sync` exited with 0, and deleted the last copy.
 
@@ -7,6 +7,10 @@ Found by a model that tested the operator's tools independently. After a revival
 **Fix.** If `readdir` is called with `errno` set to `EIO`, the library repeats the `stat` of the previous name, and ends the process if that gives `EIO`.
 On a read-only mount it does the same for `ESTALE`, which a snapshot gives in the slots of a revived set.
 This relies on the caller's leaving `errno` unchanged, which the test checks for the documented versions.
+A second such model found that Samba still omitted a symbolic link to a lost file, because the repeated `stat` did not follow it. It now does.
+
+**Still open.** Samba answers a query for a lost file's exact name with `NT_STATUS_NO_SUCH_FILE`, presumably without a `readdir`.
+Not tried: replacing `stat` in the library, which would affect each of Samba's operations.
 
 | Attempt | Result |
 |---|---|
@@ -15,4 +19,4 @@ This relies on the caller's leaving `errno` unchanged, which the test checks for
 
 **Costs.** Until `shoal fsck --accept`, S3 listings and deletions below that directory fail too, because rclone lists each ancestor.
 
-**Tests.** `gateway-listing-omits-lost-file` and its variants `samba`, `bucket` and `snapshot`.
+**Tests.** `gateway-listing-omits-lost-file` and its variants `samba`, `bucket` and `snapshot`. `samba-listing-omits-link-to-lost-file`, whose variant `exact` is an expected failure.

@@ -32,7 +32,7 @@ for check; do
     samba)
       test_names+=(samba-loses-upload samba-listing-omits-names-during-outage samba-listing-omits-names-after-mount-dies
         samba-lists-removed-snapshot-as-empty samba-rmdir-ends-connection listing-check-rejects-removed-directory
-        gateway-listing-omits-lost-file.{samba,snapshot})
+        gateway-listing-omits-lost-file.{samba,snapshot} samba-listing-omits-link-to-lost-file{,.exact})
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
@@ -45,7 +45,7 @@ for check; do
         s3-download-mixes-renamed-versions s3-rename-of-large-object-fails s3-gateway-spins-after-change
         s3-download-has-etag-of-replaced-file{,.unconditional} s3-deleted-prefix-blocks-key{,.removed}
         s3-upload-blocks-other-bucket s3-suffix-range-has-type-of-error
-        gateway-listing-omits-lost-file{,.bucket} s3-upload-ignores-headers{,.signed})
+        gateway-listing-omits-lost-file{,.bucket} s3-upload-ignores-headers{,.signed} s3-change-ignores-further-headers)
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge rclone=1.73
       install_packages s3-gateway
       extract_package nginx
