@@ -70,7 +70,7 @@ class KernelCaller {
   // The expiry of many watches must not start the threads of all their shrinks at once; see
   // kernel_size_updater.h.
   Semaphore& get_shrink_permits() { return shrink_permits_; }
-  // Limits the work after an expiry for which no call waits, so that the other shrinks find a free permit.
+  // Limits the shrinks after an expiry for which no call waits, so that the others find a free permit.
   Semaphore& get_background_shrink_permits() { return background_shrink_permits_; }
   // For blocking work that needs the descriptors of the process.
   WorkerPool& get_thread_pool() { return reply_threads_; }

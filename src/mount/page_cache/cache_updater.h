@@ -60,13 +60,14 @@ class CacheUpdater {
  private:
   // Keep the result while waiting for a pass.
   [[nodiscard]] std::shared_ptr<void> register_waiter();
+  [[nodiscard]] bool has_waiter() const { return waiter_registration_.use_count() > 1; }
   Task<> run_passes();
   // Returns false if it has deferred the growth of the size.
   Task<bool> run_pass();
   Task<> fetch_size();
   // Ends the expiry of the size, unless the watch cannot be renewed.
   Task<> restore_expired_size();
-  // For the requests and the shrink after an expiry. Returns null instead once a call needs the file.
+  // For the shrink of the watchdog's size. Returns null instead once a call needs the file.
   Task<Semaphore::Permit> acquire_background_permit();
   Task<> shrink_kernel_size();
   Task<> remove_outdated_pages(PageRanges pages);
