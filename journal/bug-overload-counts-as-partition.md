@@ -25,6 +25,7 @@ One such lease could be fenced for over 15 s, and survived because no conflictin
 **What failed.** Five schedules of a burst did not force the case with one set on real processes. The report must pass the queue early, and the leader hands over about 15 s into the burst.
 
 **Cost.** A holder that is really cut off from an overloaded set blocks others until 12 s after that queue, without the limit of 4 minutes. Two slow clients can make a quiet set [count as overloaded](bug-slow-clients-delay-recall.md).
+`stress/overload-keeps-cut-off-holder` is an expected failure for that wait, and passed before this fix. [A partition that stalls handshakes](bug-partitioned-rack-counts-as-overload.md) has the same effect on an idle set.
 
 **Limit, by reasoning.** If the overloaded set's [leadership circles](bug-undetected-queue-frees-open-files.md#the-handover-stays-open) for 11 s, and no leader stays long enough to detect the queue, the holder is still fenced.
 

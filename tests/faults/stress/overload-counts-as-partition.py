@@ -14,26 +14,14 @@ import sys
 import time
 
 from harness import IS_CONTROL, MIB, Cluster, get_call_result, log, make_directory_on_set, require, run_command
-from harness import run_test, write_file
+from harness import run_test
 from harness.queues import create_queues, set_queue_rates
+from split_file import create_split_file
 
 SESSION_COUNT, CALL_COUNT, WRITE_SIZE = 40, 240, 2000
 BURST_SECONDS = 2 if IS_CONTROL else 22
 IS_BUFFERED = "--buffered" in sys.argv
 OFFSET = MIB + 2
-
-
-def create_split_file(cluster, client, mount_path):
-    """Returns the path of a new file whose inode is on set 1, and whose second chunk is on set 2."""
-    directory = make_directory_on_set(cluster, client, "held", 1)
-
-    def is_split(path):
-        write_file(mount_path + path, bytes(2 * MIB))
-        location = cluster.locate_path(path)
-        return (location["inode"]["set_id"], location["later_chunks"][0]["set_id"]) == (1, 2)
-
-    paths = (f"{directory}/{index}" for index in range(100))
-    return require(next(filter(is_split, paths), None), "no file has its inode on set 1 and its second chunk on set 2")
 
 
 def prepare_change(descriptor):
