@@ -27,7 +27,7 @@ locations that they name. It also fetches the range of a listing there. A reques
 | Disk filled by another program | The ballast is released, and then the emergency ballast. Writes that still fail are repeated every 100 ms |
 
 A background scrub reads every blob and every table of the index from the disk, at a limited rate. `scrub()` does the same at full speed.
-A pass skips the blobs that a slot gets while the pass is reading it.
+A pass skips the blobs that a slot gets while the pass is reading it. Repaired blobs are appended to a pack, and to a new one if one of them was damaged in that pack.
 The superblock holds the next key of the pass and the counts of repairs. It is saved every 10 s while they change, and at a planned
 stop. The index is flushed first if it holds a repair, so a saved position never passes a repair that a crash could undo.
 

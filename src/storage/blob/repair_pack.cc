@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "storage/space/space_monitor.h"
 
 namespace shoal::storage {
@@ -14,6 +16,11 @@ constexpr std::uint64_t kMinCleanedPackBytes = 256 * kKiB;
 
 Task<Result<PackAppend>> RepairPack::append_blobs(std::vector<BlobContent> blobs) {
   while (appending_pack_id_) co_await append_finished_.wait();
+  // The fault that damaged a blob of this pack may affect the whole file, and with it the new copies.
+  const auto is_in_open_pack = [this](const BlobContent& blob) {
+    return blob.location.position.segment_id == end_->segment_id;
+  };
+  if (end_ && std::ranges::any_of(blobs, is_in_open_pack)) end_.reset();
   const SegmentPosition start = end_ ? *end_ : SegmentPosition{catalog_.allocate_pack_id(), 0};
   end_.reset();
   appending_pack_id_ = start.segment_id;

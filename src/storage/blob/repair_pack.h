@@ -14,6 +14,7 @@ class RepairPack {
       : context_(context), files_(std::move(files)), catalog_(catalog), append_finished_(context.loop) {}
 
   // Writes and syncs `blobs`. The caller must put the locations into the catalog before it suspends.
+  // `blobs` have the locations of the damaged copies. A pack that holds one of them receives no further blob.
   Task<Result<PackAppend>> append_blobs(std::vector<BlobContent> blobs);
   // Returns true if the segment may be cleaned: it then receives no further blob.
   bool try_release_segment(SegmentId segment_id, const SegmentUsage& usage);

@@ -60,6 +60,21 @@ TEST_F(EngineDamageTest, RepairsAReadFromAPeerDurably) {
   EXPECT_EQ(engine_->get_statistics().checksum_failure_count, 0U);
 }
 
+TEST_F(EngineDamageTest, RepairsTheBlobsOfAnUnreadableRepairPack) {
+  commit_on_both({{"Bfirst", generate(4096)}, {"Bsecond", generate(4096)}});
+  restart_cleanly();
+  engine_.set_peer(peer_);
+  for (int failure_count = 0; failure_count < 2; ++failure_count) {
+    set_segments_unreadable(engine_, true);
+    const ScrubReport report = *simulation_.run_task(engine_->scrub());
+    EXPECT_EQ(report.repaired_count, 2U);
+    ASSERT_EQ(report.unrepairable_count, 0U);
+  }
+  EXPECT_EQ(simulation_.run_task(engine_->scrub())->repaired_count, 0U);
+  for (const auto& [key, content] : model_)
+    EXPECT_EQ(simulation_.run_task(engine_->read_local_blob(key))->view(), content);
+}
+
 TEST_F(EngineDamageTest, BatchReadFailsWithoutAPeerAndOtherwiseReturnsEveryBlobInOrder) {
   commit_on_both({{"Bdamaged", generate(4096)}, {"Binline", generate(16)}, {"Blarge", generate(kMiB)}});
   restart_cleanly();
