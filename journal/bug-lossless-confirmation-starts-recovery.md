@@ -25,7 +25,7 @@ One host that stays down after a power loss needs `confirm-disks`. Every confirm
 | The dropped entries are of an earlier release | The log of S ends before command version 4, which always starts a recovery |
 
 Without a loss, the elected log holds every committed entry, so no position is later and no recovery starts.
-A high-water mark beyond the elected log also starts one. So does an election during a recovery, or of a set that is not yet initialized.
+A high-water mark beyond the elected log also starts one. So does an election during a recovery, or of an [uninitialized set](bug-confirmation-of-new-set.md) that has slots or was revived.
 The recovery itself is unchanged: it marks files by the witnessed clocks. A request that reports such a clock also carries that set's position.
 
 | Rejected, by reasoning | Why |

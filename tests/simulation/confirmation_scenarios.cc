@@ -245,6 +245,26 @@ void run_dropped_local_change(Simulation& simulation) {
   bed.expect_success(bed.get_client().create(location, {}), "another client's creation");
 }
 
+// The added set has logged its initialization, but the store records that only after the confirmation.
+void run_confirmation_of_new_set(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  const Location location = bed.create_file(1);
+  {
+    PacketGate replies(
+        simulation, [](const SetPacket& packet) { return packet.is_reply(pb::SetRequest::kInitializeSet); });
+    bed.expect_success(bed.cluster.add_servers(1, 0), "adding a set");
+    replies.expect_packet();
+    simulation.run_for(1s);
+    bed.take_snapshots();
+    bed.confirm_snapshots();
+    replies.release();
+  }
+  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+  bed.expect_success(bed.get_client().lookup(location), "a lookup by an earlier client");
+  bed.create_file(kRestoredSetId);
+  bed.cluster.expect_clean_fsck();
+}
+
 // The confirmed set refuses the renewals of a lock while its check waits for another set.
 void run_lock_during_delayed_check(Simulation& simulation) {
   ConfirmationTestBed bed(simulation);
@@ -384,6 +404,7 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-outgoing-handoff", run_dropped_move<kRestoredSetId, false>},
     {"confirmation-drops-local-change", run_dropped_local_change},
     {"confirmation-drops-random-changes", run_dropped_random_changes},
+    {"confirmation-of-new-set", run_confirmation_of_new_set},
     {"check-with-undelivered-handoff", run_check_with_undelivered_handoff},
     {"lock-during-delayed-check", run_lock_during_delayed_check},
     {"late-commit-of-dropped-intent", run_late_commit_of_dropped_intent},
@@ -391,4 +412,23 @@ const DirectedScenarios kScenarios{
     {"recovery-beside-failovers", run_recovery_beside_failovers}};
 
 }  // namespace
+
+// The added set has had no leader before the confirmation.
+void run_confirmation_of_empty_log(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  bed.expect_success(bed.cluster.add_servers(0, 3), "adding spares");
+  NodeList spares = bed.cluster.list_members(kNoSet);
+  std::erase_if(spares, [](const Node* node) { return node->is_config_server; });
+  for (const Node* source : spares) {
+    for (const Node* destination : spares)
+      simulation.get_network().block_link(source->get_address(), destination->get_address());
+  }
+  bed.expect_success(bed.cluster.add_set_from_spares(), "adding a set");
+  simulation.run_for(2s);
+  bed.take_snapshots();
+  simulation.get_network().heal();
+  bed.confirm_snapshots();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+}
+
 }  // namespace shoal::simulation

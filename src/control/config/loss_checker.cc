@@ -105,8 +105,15 @@ Task<Status> LossChecker::check_sets(const Elections& elections) {
   check.set_incarnation_version(configuration_.get_volume().incarnation().version());
   std::vector<SetId> set_ids = list_initialized_sets();
   for (const auto& [set_id, set_elections] : elections) {
-    if (!configuration_.find_set(set_id)->is_initialized())
-      co_return make_error(ErrorCode::kConflict, "set {} is not initialized", set_id);
+    if (const pb::SetRecord& set = *configuration_.find_set(set_id); !set.is_initialized()) {
+      // The rebalancer initializes an added set, which a later attempt checks like any other. A set with
+      // slots would get them from that initialization, which could hide their loss.
+      const bool is_added =
+          !set.has_revival() &&
+          !configuration_.get_layout().get_slot_map().group_by_owner(kAllSlots).contains(set_id);
+      co_return make_error(is_added ? ErrorCode::kUnavailable : ErrorCode::kConflict,
+                           "set {} is not initialized", set_id);
+    }
     for (const pb::UncertainElection& election : set_elections) {
       if (has_recorded(*configuration_.find_set(set_id), election)) continue;
       if (election.lacks_committed_entries())
