@@ -65,13 +65,16 @@ bool InodePlacer::record_result(const InodePlacement& placement, ErrorCode code)
 }
 
 std::optional<Slot> InodePlacer::draw_slot(bool has_alternative) {
+  std::optional<Slot> unreachable_slot;
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const Slot slot = router_.get_loop().generate_random() % kSlotCount;
     const bool is_excluded = has_alternative ? refusals_.was_refused(slot) : refusals_.is_full(slot);
-    if (!is_excluded && !has_unreachable_owner(router_, slot, get_required_access(has_alternative)))
-      return slot;
+    if (is_excluded) continue;
+    if (!has_unreachable_owner(router_, slot, get_required_access(has_alternative))) return slot;
+    unreachable_slot = slot;
   }
-  return std::nullopt;
+  // Only refusals prove that no set has space, so the last choice waits for a set that seems unreachable.
+  return has_alternative ? std::nullopt : unreachable_slot;
 }
 
 }  // namespace shoal

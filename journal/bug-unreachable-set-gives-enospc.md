@@ -1,0 +1,12 @@
+# A set that seemed unreachable caused `ENOSPC`
+
+**Found by** a model that recorded the release candidate independently: `storage/ended-outage-gives-enospc`, its variant `partition`, and `storage/idle-client-on-slow-link-gets-enospc`. Each failed without the fix.
+
+**How it showed.** A create in a directory of a full set gave `ENOSPC` at once, although another set had space. That set had been down 12 s earlier, was cut off for 2 s, or answered after 0.8 s.
+Release 0.4.0 has the first two. [The reset of the round trip](bug-earlier-outage-delays-mkdir.md) made the third recur after each idle period.
+
+**Cause.** `InodePlacer::draw_slot` excluded the sets that the client took for unreachable, also for its last choice. That state is a guess, and lasts until the next answer.
+
+**Fix.** Reachability only orders the choices. If every set that has not refused seems unreachable, the create waits for one of them.
+
+**Cost.** While every set but one that is down is full, a create gives `ETIMEDOUT` after `request_timeout`, not `ENOSPC` at once.
