@@ -122,6 +122,7 @@ std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
       {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}},
       {"wide-listing-with-omission", {{"wide-listing-with-omission", run_wide_listing_with_omission}}},
       {"confirmation-of-empty-log", {{"confirmation-of-empty-log", run_confirmation_of_empty_log}}},
+      {"call-after-silent-outage", {{"call-after-silent-outage", run_call_after_silent_outage}}},
       {"recovery-of-capped-set", {{"recovery-of-capped-set", run_recovery_of_capped_set}}}};
   for (const Scenario& scenario : DirectedScenarios::get_all()) {
     scenarios[std::string(scenario.name)].push_back(scenario);

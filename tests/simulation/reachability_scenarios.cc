@@ -131,4 +131,24 @@ const DirectedScenarios kScenarios{{"idle-client-of-removed-set", run_idle_clien
                                    {"buffered-chunk-without-witness", run_buffered_chunk_without_witness}};
 
 }  // namespace
+
+void run_call_after_silent_outage(Simulation& simulation) {
+  constexpr Duration kRequestTimeout = 5s;
+  ClusterOptions options = generate_witness_options(simulation);
+  options.has_short_leases = false;
+  TestBed test_bed(simulation, options, kNoWorkers);
+  Cluster& cluster = test_bed.get_cluster();
+  const InodeId directory_id = create_unrecorded_directory_on_set(test_bed, kSetId);
+  Client& client = test_bed.connect_client("caller", kRequestTimeout).client;
+  const auto read_attributes = [&] { return simulation.run_task(client.get_attributes(directory_id)); };
+  expect_value(read_attributes(), "a call before the outage");
+  for (Node* node : cluster.list_members(kSetId)) node->machine.lose_power();
+  for (int call_count = 0; call_count < 2; ++call_count)
+    expect_true(read_attributes().code() == ErrorCode::kTimeout, "a call in the outage did not time out");
+  cluster.start_all_nodes();
+  cluster.wait_until_healthy();
+  expect_true(read_attributes().code() != ErrorCode::kTimeout,
+              "a call timed out although its set is healthy");
+}
+
 }  // namespace shoal::simulation
