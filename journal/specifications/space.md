@@ -78,7 +78,7 @@ Both include loads, and `mmap` with `MAP_POPULATE` blocks until there is space. 
 Once a writeback has needed the reserve, and while the reserve is in use, a chunk is compacted if that frees any space. A store to one page can then cause a copy of 1 MiB.
 The set also rewrites each chunk that was written in several pieces, which slows its other writes.
 
-Stores to holes beyond their part are still lost if their pages were cached before the set filled, or for a process without such a mapping.
+Stores to holes beyond their part are still lost if their pages were cached before the set filled, while it did not answer for 2 s, or for a process without such a mapping.
 Overwrites are lost if another program's files take their part after the first page fault, if a rebuild keeps their garbage for longer than `request_timeout`, or on a disk below 512 MiB.
 `msync` and `fsync` then give `ENOSPC`, as on ext4 over a full thin-provisioned device. To avoid that, keep space available on every set, and write a file before you map it.
 

@@ -27,7 +27,7 @@ Task<std::optional<pb::CheckHoleSpace>> HoleSpaceChecker::find_shortage(std::uin
   for (std::size_t position = 0; position < content.size(); position += kFileBlockSize) {
     const ChunkIndex chunk_index = get_chunk_index(offset + position);
     const SetId set_id = router_.find_owner(get_chunk_slot(inode_id_, chunk_index));
-    if (router_.get_loop().now() < next_check_times_[set_id] || router_.is_unreachable(set_id) ||
+    if (router_.get_loop().now() < next_check_times_[set_id] ||
         content.view().substr(position, kFileBlockSize).find_first_not_of('\0') != std::string_view::npos)
       continue;
     check.set_chunk_index(chunk_index);
