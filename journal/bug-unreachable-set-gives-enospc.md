@@ -9,4 +9,9 @@ Release 0.4.0 has the first two. [The reset of the round trip](bug-earlier-outag
 
 **Fix.** Reachability only orders the choices. If every set that has not refused seems unreachable, the create waits for one of them.
 
+**The first fix was incomplete,** as a model that tested it independently showed. The wait is a series of new plans, and the session forgets a refusal after 1 s. So the full sets refused again, and the sixteenth refusal gave `ENOSPC`
+(`storage/long-outage-gives-enospc` and its variant `many`). A creation now remembers the sets that were full. The wait also hid `EEXIST` (`storage/outage-beside-full-set-hides-eexist`), so it now follows a lookup of the name.
+
+**Limit.** Sixteen refusals still end a creation, so it can give `ENOSPC` if nearly all of a volume's many sets are full.
+
 **Cost.** While every set but one that is down is full, a create gives `ETIMEDOUT` after `request_timeout`, not `ENOSPC` at once.

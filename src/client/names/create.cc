@@ -93,11 +93,17 @@ Task<Result<Attributes>> Client::create(Location location, NewFile file) {
   }
   pb::Attributes attributes;
   InodePlacer placer(session_->router, session_->placement_refusals);
+  bool is_entry_checked = false;
   const auto plan = [&](Transaction& transaction) -> Task<Status> {
     pb::EntryName name = session_->make_entry_name(location);
     // A subdirectory of a narrow directory gets a random home, or a whole tree would share one slot.
     SHOAL_CO_ASSIGN(const InodePlacement placement,
                     placer.choose_placement(get_entry_slot(name), !S_ISDIR(file.mode) || name.wide()));
+    // An existing name needs no wait for the only set that may have space.
+    if (!placement.has_alternative && !placement.is_with_entry && !std::exchange(is_entry_checked, true)) {
+      const Result<pb::Outcome> existing = co_await fetch_entry(*session_, location);
+      if (existing) co_return ErrorCode::kExists;
+    }
     if (placement.has_alternative) transaction.offer_placement_alternative();
     Task<Status> creation =
         placement.is_with_entry

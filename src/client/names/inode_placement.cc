@@ -44,7 +44,7 @@ bool PlacementRefusals::is_full(Slot slot) const {
 
 Result<InodePlacement> InodePlacer::choose_placement(Slot entry_slot, bool prefers_entry_slot) {
   if (refusal_count_ < kMaxRefusalCount) {
-    if (prefers_entry_slot && !refusals_.was_refused(entry_slot))
+    if (prefers_entry_slot && !is_excluded(entry_slot, true))
       return InodePlacement{.slot = entry_slot, .is_with_entry = true, .has_alternative = true};
     if (const std::optional<Slot> slot = draw_slot(true))
       return InodePlacement{.slot = *slot, .has_alternative = true};
@@ -60,16 +60,21 @@ Result<InodePlacement> InodePlacer::choose_placement(Slot entry_slot, bool prefe
 bool InodePlacer::record_result(const InodePlacement& placement, ErrorCode code) {
   if (!refusals_.record_refusal(placement.slot, code)) return false;
   ++refusal_count_;
+  if (code == ErrorCode::kNoSpace) full_set_ids_.insert(router_.find_owner(placement.slot));
   if (placement.is_with_entry && code == ErrorCode::kNoSpace) full_entry_slot_ = placement.slot;
   return true;
+}
+
+bool InodePlacer::is_excluded(Slot slot, bool has_alternative) {
+  return full_set_ids_.contains(router_.find_owner(slot)) ||
+         (has_alternative ? refusals_.was_refused(slot) : refusals_.is_full(slot));
 }
 
 std::optional<Slot> InodePlacer::draw_slot(bool has_alternative) {
   std::optional<Slot> unreachable_slot;
   for (int draw_count = 0; draw_count < kMaxDrawCount; ++draw_count) {
     const Slot slot = router_.get_loop().generate_random() % kSlotCount;
-    const bool is_excluded = has_alternative ? refusals_.was_refused(slot) : refusals_.is_full(slot);
-    if (is_excluded) continue;
+    if (is_excluded(slot, has_alternative)) continue;
     if (!has_unreachable_owner(router_, slot, get_required_access(has_alternative))) return slot;
     unreachable_slot = slot;
   }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <optional>
 
@@ -60,12 +61,14 @@ class InodePlacer {
   bool record_result(const InodePlacement& placement, ErrorCode code);
 
  private:
+  bool is_excluded(Slot slot, bool has_alternative);
   std::optional<Slot> draw_slot(bool has_alternative);
 
   Router& router_;
   PlacementRefusals& refusals_;
   std::uint32_t refusal_count_ = 0;
   std::optional<Slot> full_entry_slot_;
+  absl::btree_set<SetId> full_set_ids_;  // A wait for another set outlasts the session's refusals.
 };
 
 }  // namespace shoal
