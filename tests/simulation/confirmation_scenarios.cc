@@ -62,6 +62,21 @@ class ConfirmationTestBed {
     for (Node* node : {members_[0], members_[1]}) images_[node] = node->machine.get_disk_image().clone();
   }
 
+  // Adds the restored set, and takes the snapshots before it has had a leader.
+  void add_set_with_empty_snapshots() {
+    expect_success(cluster.add_servers(0, 3), "adding spares");
+    NodeList spares = cluster.list_members(kNoSet);
+    std::erase_if(spares, [](const Node* node) { return node->is_config_server; });
+    for (const Node* source : spares) {
+      for (const Node* destination : spares)
+        simulation_.get_network().block_link(source->get_address(), destination->get_address());
+    }
+    expect_success(cluster.add_set_from_spares(), "adding a set");
+    simulation_.run_for(2s);
+    take_snapshots();
+    simulation_.get_network().heal();
+  }
+
   // The restored set and the store lose power, and with `reboots_all` every other server too.
   void confirm_snapshots(bool reboots_all = true) {
     for (Node* node : cluster.list_nodes()) {
@@ -265,6 +280,83 @@ void run_confirmation_of_new_set(Simulation& simulation) {
   bed.cluster.expect_clean_fsck();
 }
 
+// The added set has had no leader before the confirmation.
+void run_confirmation_of_empty_log(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  const Location location = bed.create_file(1);
+  bed.add_set_with_empty_snapshots();
+  bed.confirm_snapshots();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+  bed.expect_success(bed.get_client().lookup(location), "a lookup by an earlier client");
+  bed.create_file(kRestoredSetId);
+  bed.cluster.expect_clean_fsck();
+}
+
+// The elected log is empty because it was lost. The only other set has been removed with all its evidence.
+void drop_whole_log(ConfirmationTestBed& bed) {
+  bed.add_set_with_empty_snapshots();
+  bed.expect_success(bed.cluster.drain_set(1), "draining a set");
+  bed.cluster.wait_until_healthy();
+  bed.confirm_snapshots();
+}
+
+void run_dropped_whole_log(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  drop_whole_log(bed);
+  simulation.run_for(10s);
+  expect_true(bed.cluster.fetch_status().volume().incarnation().id() != 0,
+              "the loss has started no recovery");
+  // A revival without a survivor repeats the initialization, without which that recovery cannot end.
+  for (Node* node : bed.cluster.list_members(kRestoredSetId)) Cluster::erase_disk(*node);
+  bed.cluster.start_all_nodes();
+  simulation.run_for(30s);
+  pb::ConfigRequest request;
+  request.mutable_revive_set()->set_set_id(kRestoredSetId);
+  request.mutable_revive_set()->set_accepts_data_loss(true);
+  bed.expect_success(bed.cluster.get_admin().call(request), "reviving the set");
+  bed.expect_recovery();
+  bed.cluster.expect_clean_fsck();
+}
+
+// The timeout of a refused check must not include a period in which its set has no leader.
+void run_check_after_outage_of_new_set(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  bed.add_set_with_empty_snapshots();
+  PacketGate requests(
+      simulation, [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kInitializeSet); });
+  bed.confirm_snapshots();
+  requests.expect_packet();
+  simulation.run_for(1s);
+  const NodeList members = bed.cluster.list_members(kRestoredSetId);
+  for (Node* node : members) simulation.get_network().isolate(node->get_address());
+  simulation.run_for(30s);
+  for (Node* node : members) simulation.get_network().reconnect(node->get_address());
+  simulation.run_for(8s);
+  requests.release();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+}
+
+// The store fails over, or the set is drained, while the check waits for the set's initialization.
+template <bool kIsDrained>
+void run_interrupted_check_of_new_set(Simulation& simulation) {
+  ConfirmationTestBed bed(simulation, 1);
+  bed.add_set_with_empty_snapshots();
+  PacketGate requests(
+      simulation, [](const SetPacket& packet) { return packet.is_request(pb::SetRequest::kInitializeSet); });
+  bed.confirm_snapshots();
+  requests.expect_packet();
+  if (kIsDrained) {
+    bed.expect_success(bed.cluster.drain_set(kRestoredSetId), "draining a set");
+  } else {
+    for (Node* node : bed.cluster.list_config_nodes()) node->machine.crash();
+    bed.cluster.start_all_nodes();
+  }
+  simulation.run_for(3s);
+  requests.release();
+  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+  bed.cluster.expect_clean_fsck();
+}
+
 // The confirmed set refuses the renewals of a lock while its check waits for another set.
 void run_lock_during_delayed_check(Simulation& simulation) {
   ConfirmationTestBed bed(simulation);
@@ -405,6 +497,11 @@ const DirectedScenarios kScenarios{
     {"confirmation-drops-local-change", run_dropped_local_change},
     {"confirmation-drops-random-changes", run_dropped_random_changes},
     {"confirmation-of-new-set", run_confirmation_of_new_set},
+    {"confirmation-of-empty-log", run_confirmation_of_empty_log},
+    {"confirmation-drops-whole-log", run_dropped_whole_log},
+    {"check-after-outage-of-new-set", run_check_after_outage_of_new_set},
+    {"drain-during-check-of-new-set", run_interrupted_check_of_new_set<true>},
+    {"failover-during-check-of-new-set", run_interrupted_check_of_new_set<false>},
     {"check-with-undelivered-handoff", run_check_with_undelivered_handoff},
     {"lock-during-delayed-check", run_lock_during_delayed_check},
     {"late-commit-of-dropped-intent", run_late_commit_of_dropped_intent},
@@ -413,22 +510,13 @@ const DirectedScenarios kScenarios{
 
 }  // namespace
 
-// The added set has had no leader before the confirmation.
-void run_confirmation_of_empty_log(Simulation& simulation) {
+void run_recovery_of_dropped_initialization(Simulation& simulation) {
   ConfirmationTestBed bed(simulation, 1);
-  bed.expect_success(bed.cluster.add_servers(0, 3), "adding spares");
-  NodeList spares = bed.cluster.list_members(kNoSet);
-  std::erase_if(spares, [](const Node* node) { return node->is_config_server; });
-  for (const Node* source : spares) {
-    for (const Node* destination : spares)
-      simulation.get_network().block_link(source->get_address(), destination->get_address());
-  }
-  bed.expect_success(bed.cluster.add_set_from_spares(), "adding a set");
-  simulation.run_for(2s);
-  bed.take_snapshots();
-  simulation.get_network().heal();
-  bed.confirm_snapshots();
-  expect_true(!bed.wait_until_healthy(), "a recovery has started for a set without slots");
+  drop_whole_log(bed);
+  simulation.run_for(5min);
+  const pb::ClusterStatus status = bed.cluster.fetch_status();
+  expect_true(!status.volume().has_recovery(), "the recovery does not end: {}", status.recovery_progress());
+  bed.expect_recovery();
 }
 
 }  // namespace shoal::simulation

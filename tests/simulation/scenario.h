@@ -21,8 +21,8 @@ void run_corrupt_requests(simulator::Simulation& simulation);
 void run_call_after_silent_outage(simulator::Simulation& simulation);
 // A leader's scan omits the entries of a wide directory.
 void run_wide_listing_with_omission(simulator::Simulation& simulation);
-// An administrator confirms the disks of an added set that has never had a leader.
-void run_confirmation_of_empty_log(simulator::Simulation& simulation);
+// An administrator confirms disks that were restored to a time before their set's first command.
+void run_recovery_of_dropped_initialization(simulator::Simulation& simulation);
 
 // A constant of this type in a *_scenarios.cc file adds that file's scenarios to shoal_simulate.
 class DirectedScenarios {

@@ -39,7 +39,12 @@ FailureRank get_failure_rank(ErrorCode code) {
 }  // namespace
 
 void LossChecker::follow_heartbeats() {
-  if (task_.empty() && !list_elections().empty()) task_.spawn(run_attempt());
+  if (!task_.empty()) return;
+  if (list_elections().empty()) {
+    refusal_deadline_.reset();
+  } else {
+    task_.spawn(run_attempt());
+  }
 }
 
 void LossChecker::describe_status(pb::ClusterStatus& status) const {

@@ -29,7 +29,8 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
     return Error{ErrorCode::kConflict, "it has received slots with missing records"};
   if (!state.get_identity().has_lost_after()) return {};
   if (!can_skip_recovery(state.get_identity()))
-    return Error{ErrorCode::kConflict, "it was revived, or its log predates the upgrade"};
+    return Error{ErrorCode::kConflict,
+                 "it was revived, or its log predates its initialization or the upgrade"};
   if (check.ends_wait()) state.skip_recovery();
   return {};
 }

@@ -1,6 +1,7 @@
-// What a set records for its recovery, if its last commands were proposed without the leader's lease.
+// What a set records for its recovery, if its log is empty or ends with commands without the leader's lease.
 #include <gtest/gtest.h>
 
+#include "protocol/set_positions.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/stripe_state.h"
 #include "test_set/test_set.h"
@@ -69,6 +70,61 @@ TEST_F(RecoveryEvidenceTest, ExpiredLeaseKeepsTheEpochOfARevivedSet) {
   ASSERT_TRUE(fence_chunk_writes(state_, inode_id_));
   EXPECT_EQ(get_stripes().data_epoch(), 0);
   EXPECT_TRUE(get_stripes().has_open_writes());
+}
+
+class UninitializedSetTest : public testing::Test {
+ protected:
+  UninitializedSetTest() { EXPECT_TRUE(machine_.load()); }
+
+  void apply_command(std::uint32_t version, std::string_view fields) {
+    pb::SetResponse response;
+    machine_.apply(
+        parse_command(fmt::format("version: {} agreed_time: {} {}", version, TestSet::kWallTime, fields)), {},
+        response);
+  }
+  void apply_uncertain_election() { machine_.get_state().skip_ids(1); }
+  bool needs_recovery() { return !can_skip_recovery(machine_.get_state().get_identity()); }
+
+  static constexpr std::string_view kInitialization = "request { initialize_set { options {} } }";
+
+  MemoryStore store_;
+  SetStateMachine machine_{1, store_};
+};
+
+TEST_F(UninitializedSetTest, NeedsNoRecoveryAfterAnInitializationWithoutSlots) {
+  apply_uncertain_election();
+  EXPECT_TRUE(needs_recovery());
+  apply_command(kCommandVersion, kInitialization);
+  ASSERT_TRUE(machine_.load());
+  EXPECT_FALSE(needs_recovery());
+}
+
+TEST_F(UninitializedSetTest, NeedsARecoveryAfterAnInitializationWithSlots) {
+  apply_command(kCommandVersion, "raise_clock {}");
+  apply_uncertain_election();
+  apply_command(kCommandVersion,
+                "request { initialize_set { options {} assignments { end: 1 set_id: 1 epoch: 1 } } }");
+  EXPECT_TRUE(needs_recovery());
+}
+
+TEST_F(UninitializedSetTest, NeedsARecoveryAfterARevival) {
+  apply_uncertain_election();
+  apply_command(kCommandVersion, fmt::format("revival_version: 5 {}", kInitialization));
+  EXPECT_TRUE(needs_recovery());
+}
+
+TEST_F(UninitializedSetTest, NeedsARecoveryIfItsElectionPredatesTheUpgrade) {
+  apply_uncertain_election();
+  apply_command(3, kInitialization);
+  apply_command(kCommandVersion, kInitialization);
+  EXPECT_TRUE(needs_recovery());
+}
+
+TEST_F(UninitializedSetTest, NeedsARecoveryIfItsLogPredatesTheUpgrade) {
+  apply_command(3, kInitialization);
+  apply_uncertain_election();
+  apply_command(kCommandVersion, kInitialization);
+  EXPECT_TRUE(needs_recovery());
 }
 
 }  // namespace
