@@ -35,3 +35,6 @@ A set that an earlier release has initialized still needs a recovery until it ha
 
 **Tests.** `confirmation-of-new-set` fails without step 1, `confirmation-of-empty-log` without step 2, and `check-after-outage-of-new-set` without the restart of the timeout.
 `drain-during-check-of-new-set` and `failover-during-check-of-new-set` interrupt the wait. `confirmation-drops-whole-log` and `UninitializedSetTest` require the recoveries that must remain.
+
+**A wrong suspicion.** Seed 9 of `confirmation-drops-chunks` and of `recovery-beside-failovers` fails with and without this fix, as if a loss were missed.
+The overwrite adds no entry to the log of the restored set there, so none of it is lost. Both scenarios assume that the hash puts a chunk on that set.
