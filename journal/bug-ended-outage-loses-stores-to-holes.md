@@ -16,3 +16,6 @@ Before, only the first such fault waited.
 
 **Failed attempts.** The first test lost nothing: the one admitted `READ` of 128 KiB fitted into the holes' part of the reserve, so the test now exhausts that part first.
 The second created the file after the outage, and failed in only 3 of 7 runs, probably because the create polled the set.
+
+**Open regression.** A model that tested this fix independently found a greater cost with two sets down. Each set's skip of 1 s expires during the other's check of 2 s, so loads from holes covered about 40 MiB in 30 s.
+`caches/outage-of-two-sets-stalls-loads-from-holes` is an expected failure, and its variant `single` passes. Skipping a set while its check is unanswered was not tried. The fix stays, since lost stores were worse.

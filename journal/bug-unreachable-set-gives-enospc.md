@@ -15,3 +15,6 @@ Release 0.4.0 has the first two. [The reset of the round trip](bug-earlier-outag
 **Limit.** Sixteen refusals still end a creation, so it can give `ENOSPC` if nearly all of a volume's many sets are full.
 
 **Cost.** While every set but one that is down is full, a create gives `ETIMEDOUT` after `request_timeout`, not `ENOSPC` at once.
+
+**Open regression.** A third tester showed that a waiting create never asks the full sets again, so it times out although space was freed: `storage/waiting-create-ignores-freed-space`, an expected failure.
+Asking again without counting the refusals was not tried. The fix stays, since a false `ENOSPC` on a healthy volume was worse.

@@ -1,13 +1,18 @@
 # Checks of release 0.5.0
 
-The machine had 32 cores, Linux 7.3 and a load average of 100 to 190. These ran on `94b61f08`, which is not the final code.
+The machine had 32 cores and Linux 7.3, and ran other tests meanwhile. The last change of the product's source is `7a82dec1`.
 
-| Check | Result |
-|---|---|
-| pjdfstest | All 8,798 checks passed |
-| xfstests, quick generic group, with default mounts | As [for 0.4.0](release-0.4.0.md#conformance-suites): 169 passed, 462 were skipped, and 003, 394, 504, 564 and 568 failed. The slowest were 346 (918 s) and 129 (498 s) |
-| 12,500 new random seeds, from 21,000,001 | Seed 21001887 failed: an idle client of a removed set timed out. That is fixed |
-| A random 53 to 55 of the 435 mount tests on Linux 6.1, 6.12 and 6.18 | All passed but one test of the mount helper, which needs the `/etc/fstab` that the guests lacked |
+| Check | Commit | Result |
+|---|---|---|
+| The promise checker's full plan | `a3147af8` | **Failed:** 6 of 2.3 million calls stalled for 33 to 52 s, up to 4.3 s beyond their limits, during five consecutive faults. No other rule was violated. The load average was about 130. This is a known issue of 0.4.0 too |
+| The same | `91b1f0e5` | Passed, with 1.9 million calls at a load average near 190. No change between the runs aimed at those stalls |
+| pjdfstest | `a3147af8` | All 8,798 checks passed |
+| xfstests, quick generic group, with default mounts | `a3147af8` | As [for 0.4.0](release-0.4.0.md#conformance-suites): 003, 394, 504, 564 and 568 failed |
+| 12,500 random seeds, from 21,000,001 | `94b61f08` | One failed: an idle client of a removed set timed out. That is fixed |
+| 45,000 random seeds, from 22,000,001 | `a3147af8` | Eleven failed. Five started [a needless recovery](bug-confirmation-of-new-set.md), and three left blobs in [an unreadable repair pack](bug-repairs-go-to-unreadable-pack.md). Those are fixed. Three had a call time out: that of seed 22012333 is an open bug, and 22041137 and 22041335 are undiagnosed |
+| Mount tests on Linux 6.1, 6.12 and 6.18 | `94b61f08` and `36ca37ca` | A random 142, 152 and 145 of the 435 ran. One failed on each, for lack of `/etc/fstab`, which the guests now have |
+| 15 tests of expired watches on those kernels | `91b1f0e5` | All passed |
+| Fault tests of mappings and `syncfs` on those kernels | `36ca37ca` to `91b1f0e5` | About 40 of 57 passed on each: the long and the marked ones did not run, and a few need a later kernel. `barrier-misses-kill-during-syncfs` failed on 6.18, which is a known issue |
 
 **xfstests** ran in four parts, each with two clusters and its own mount, PID and network namespaces, and took about 35 minutes. There `/proc/sys` was read-only, `drop_caches` and the kernel's log discarded writes,
 and `sync` was replaced with `syncfs` of the two mounts. `TEST_DEV` and `SCRATCH_DEV` were the clusters' `client.toml`, with `FSTYP=fuse` and `FUSE_SUBTYP=.shoal`. The suite's `_fs_type` must map `fuseblk.shoal` to `fuse`.
@@ -22,7 +27,7 @@ A model that tested independently also ran 55 upgrades, 18 of them with a power 
 
 ## What the fixes cost
 
-`e0efec08` and 0.4.0 ran alternately, three times each, on 32 AMD EPYC cores that ran nothing else. A cell gives the median and the range. The commands are those of [the earlier series](time-profile.md#what-the-fixes-cost).
+[The manual](../docs/performance.md#main-job-and-writes) has the last series. Before it, `e0efec08` and 0.4.0 ran alternately, three times each, on 32 AMD EPYC cores that ran nothing else. A cell gives the median and the range. The commands are those of [the earlier series](time-profile.md#what-the-fixes-cost).
 The virtual CPUs waited 4 to 21 s for the host in the runs of `e0efec08`, and 1 to 11 s in those of 0.4.0.
 
 | Figure | `e0efec08` | 0.4.0 |
