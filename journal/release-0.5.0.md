@@ -6,10 +6,11 @@ The machine had 32 cores and Linux 7.3, and ran other tests meanwhile. The last 
 |---|---|---|
 | The promise checker's full plan | `a3147af8` | **Failed:** 6 of 2.3 million calls stalled for 33 to 52 s, up to 4.3 s beyond their limits, during five consecutive faults. No other rule was violated. The load average was about 130. This is a known issue of 0.4.0 too |
 | The same | `91b1f0e5` | Passed, with 1.9 million calls at a load average near 190. No change between the runs aimed at those stalls |
-| pjdfstest | `a3147af8` | All 8,798 checks passed |
-| xfstests, quick generic group, with default mounts | `a3147af8` | As [for 0.4.0](release-0.4.0.md#conformance-suites): 003, 394, 504, 564 and 568 failed |
+| pjdfstest | `a3147af8` and `91b1f0e5` | All 8,798 checks passed |
+| xfstests, quick generic group, with default mounts | `a3147af8` and `91b1f0e5` | As [for 0.4.0](release-0.4.0.md#conformance-suites): 003, 394, 504, 564 and 568 failed |
 | 12,500 random seeds, from 21,000,001 | `94b61f08` | One failed: an idle client of a removed set timed out. That is fixed |
 | 45,000 random seeds, from 22,000,001 | `a3147af8` | Eleven failed. Five started [a needless recovery](bug-confirmation-of-new-set.md), and three left blobs in [an unreadable repair pack](bug-repairs-go-to-unreadable-pack.md). Those are fixed. Three had a call time out: that of seed 22012333 is an open bug, and 22041137 and 22041335 are undiagnosed |
+| 100,000 random seeds, from 23,000,001 | `91b1f0e5` | **Three failed:** in 23049839, 23053561 and 23063056, a call exceeded its timeout of 5 s. They are undiagnosed. None showed a loss or a wrong answer |
 | Mount tests on Linux 6.1, 6.12 and 6.18 | `94b61f08` and `36ca37ca` | A random 142, 152 and 145 of the 435 ran. One failed on each, for lack of `/etc/fstab`, which the guests now have |
 | 15 tests of expired watches on those kernels | `91b1f0e5` | All passed |
 | Fault tests of mappings and `syncfs` on those kernels | `36ca37ca` to `91b1f0e5` | About 40 of 57 passed on each: the long and the marked ones did not run, and a few need a later kernel. `barrier-misses-kill-during-syncfs` failed on 6.18, which is a known issue |
