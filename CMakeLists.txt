@@ -3,8 +3,7 @@ cmake_minimum_required(VERSION 3.25)
 # g++ 12 miscompiles several coroutine constructs (journal/toolchain.md).
 set(CMAKE_CXX_COMPILER clang++-19 CACHE STRING "C++ compiler")
 set(CMAKE_C_COMPILER clang-19 CACHE STRING "C compiler")
-# ccache caches the users of a precompiled header only with this sloppiness.
-set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1 ccache
+set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_SOURCE_DIR}/cmake/compile.sh ${CMAKE_SOURCE_DIR} ${CMAKE_BINARY_DIR}
     CACHE STRING "Command that runs the C++ compiler")
 set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type")
 project(shoalfs VERSION 0.5.0 LANGUAGES C CXX)

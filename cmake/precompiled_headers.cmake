@@ -25,14 +25,15 @@ share_precompiled_headers(message_headers shoal_protocol shoal_routing shoal_nam
                           shoal_config shoal_admin shoal_fsck shoal_posix shoal_tree shoal_c_api shoal_bench shoal_cli)
 
 # Most compile time of these modules is the instantiation of templates in their own headers.
-target_precompile_headers(shoal_client PRIVATE src/client/client.h src/client/session.h)
-target_precompile_headers(shoal_mount PRIVATE src/mount/file_system.h)
-target_precompile_headers(shoal_server PRIVATE src/server/service/operation_list.h src/server/service/serving.h)
+# CMake would make a path without angle brackets absolute.
+target_precompile_headers(shoal_client PRIVATE <client/client.h> <client/session.h>)
+target_precompile_headers(shoal_mount PRIVATE <mount/file_system.h>)
+target_precompile_headers(shoal_server PRIVATE <server/service/operation_list.h> <server/service/serving.h>)
 
 if(SHOAL_BUILD_TESTS)
   get_directory_property(unit_test_targets DIRECTORY tests BUILDSYSTEM_TARGETS)
   share_precompiled_headers(test_headers ${unit_test_targets} shoal_cluster_fixture cluster_test library_test mount_test)
   target_link_libraries(test_headers PRIVATE GTest::gmock)
-  target_precompile_headers(shoal_simulation PRIVATE tests/simulation/test_bed.h)
+  target_precompile_headers(shoal_simulation PRIVATE <simulation/test_bed.h>)
   target_precompile_headers(shoal_simulate REUSE_FROM shoal_simulation)
 endif()
