@@ -9,7 +9,7 @@
 
 namespace shoal {
 
-constexpr std::uint8_t kWireVersion = 6;
+constexpr std::uint8_t kWireVersion = 7;
 constexpr std::size_t kFrameHeaderSize = 20;
 constexpr std::size_t kPayloadSizeWidth = sizeof(std::uint32_t);
 

@@ -13,8 +13,8 @@ namespace {
 
 constexpr const char* kPath = "superblock";
 constexpr const char* kTemporaryPath = "superblock.tmp";
-// Versions 2 to 5 only add records and fields, so opening an older directory just raises its version.
-constexpr std::uint32_t kFormatVersion = 6;
+// Versions 2 to 7 only add records and fields, so opening an older directory just raises its version.
+constexpr std::uint32_t kFormatVersion = 7;
 constexpr std::size_t kCopyBytes = kMaxMetadataBytes + kDiskBlockSize;
 constexpr std::size_t kPrefixBytes = 8 + 4;  // Checksum and size of the message.
 

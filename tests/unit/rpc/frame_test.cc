@@ -55,7 +55,7 @@ TEST(FrameTest, MatchesTheDocumentedEncoding) {
   const Frame frame{
       FrameKind::kRequest, Service::kConfig, 0x0102030405060708, {Bytes("body"), {Bytes("ab"), {}}}};
   EXPECT_EQ(encode_frames({frame}),
-            "\6\1\3\0"
+            "\7\1\3\0"
             "\1\2\3\4\5\6\7\x08"
             "\0\0\0\4"
             "\0\0\0\2"
