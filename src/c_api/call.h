@@ -20,7 +20,7 @@ using posix::Volume;
 
 // Created, used and destroyed on the loop's thread.
 struct Connection {
-  Connection(AsioEventLoop& loop, TlsContext tls_context, std::filesystem::path settings_path,
+  Connection(EpollEventLoop& loop, TlsContext tls_context, std::filesystem::path settings_path,
              const ClientSettings& settings, Caller identity)
       : transport(loop, std::move(tls_context)),
         server_list(loop, std::move(settings_path), settings.servers),

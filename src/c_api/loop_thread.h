@@ -42,7 +42,7 @@ class LoopThread final : private FatalErrorHandler {
   [[nodiscard]] Status check_process() const;
 
   // For tasks only.
-  AsioEventLoop& get_loop() { return thread_.get_loop(); }
+  EpollEventLoop& get_loop() { return thread_.get_loop(); }
 
   // Calls `make_task` on the loop's thread and returns the Result of its Task. Thread-safe.
   template <typename TaskFactory>

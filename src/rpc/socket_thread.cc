@@ -25,7 +25,7 @@ void receive_wakeup(const FileDescriptor& descriptor) {
 
 }  // namespace
 
-SocketThread::SocketThread(AsioEventLoop& loop, IoScheduler* scheduler)
+SocketThread::SocketThread(EpollEventLoop& loop, IoScheduler* scheduler)
     : loop_(loop),
       scheduler_(scheduler),
       thread_wakeup_(create_event_descriptor()),

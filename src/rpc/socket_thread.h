@@ -11,7 +11,7 @@
 #include <mutex>
 
 #include "base/common/thread.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "rpc/io_scheduler.h"
 #include "rpc/socket_poller.h"
 
@@ -21,7 +21,7 @@ class SocketThread {
  public:
   // `scheduler`, unless null, limits the time of the handlers. Throws std::system_error if descriptors or
   // threads have run out.
-  SocketThread(AsioEventLoop& loop, IoScheduler* scheduler);
+  SocketThread(EpollEventLoop& loop, IoScheduler* scheduler);
   ~SocketThread();
 
   // Uses `stream` and keeps `handler`, which owns it, until SocketEvent::Detached.
@@ -36,7 +36,7 @@ class SocketThread {
   void dispatch_events();
   void run_poller();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   IoScheduler* const scheduler_;
   const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   const FileDescriptor thread_wakeup_;  // An eventfd, as is the next.

@@ -13,7 +13,7 @@ constexpr double kHysteresisFactor = 0.9;
 
 }  // namespace
 
-SocketThreadPool::SocketThreadPool(AsioEventLoop& loop, const SocketThreadOptions& options,
+SocketThreadPool::SocketThreadPool(EpollEventLoop& loop, const SocketThreadOptions& options,
                                    IoScheduler& client_scheduler)
     : loop_(loop), options_(options), client_group_{.scheduler = &client_scheduler} {}
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <vector>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/runtime/loop_usage.h"
 #include "rpc/io_scheduler.h"
 #include "rpc/tcp_transport.h"
@@ -18,7 +18,7 @@ class SocketThread;
 
 class SocketThreadPool {
  public:
-  SocketThreadPool(AsioEventLoop& loop, const SocketThreadOptions& options, IoScheduler& client_scheduler);
+  SocketThreadPool(EpollEventLoop& loop, const SocketThreadOptions& options, IoScheduler& client_scheduler);
   ~SocketThreadPool();
 
   // Counts a sent or received frame. `last_sample_number` is its connection's state, initially 0.
@@ -40,7 +40,7 @@ class SocketThreadPool {
 
   void sample_load();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   const SocketThreadOptions options_;
   ThreadGroup client_group_;
   ThreadGroup server_group_;

@@ -27,7 +27,7 @@ Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
 }  // namespace
 
 struct TcpTransport::State {
-  State(AsioEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options,
+  State(EpollEventLoop& loop, TlsContext tls_context, const TcpTransportOptions& options,
         std::shared_ptr<HostResolver> resolver)
       : context{.loop = loop,
                 .tls_context = std::move(tls_context),
@@ -70,7 +70,7 @@ struct TcpTransport::State {
   std::optional<CredentialReloader> credential_reloader;
 };
 
-TcpTransport::TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
+TcpTransport::TcpTransport(EpollEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
                            std::shared_ptr<HostResolver> resolver)
     : state_(std::make_unique<State>(loop, std::move(tls_context), options, std::move(resolver))) {
   raise_descriptor_limit();

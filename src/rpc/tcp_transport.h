@@ -7,7 +7,7 @@
 #include <functional>
 #include <memory>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "rpc/credentials.h"
 #include "rpc/host_resolver.h"
 #include "rpc/transport.h"
@@ -67,7 +67,7 @@ struct TcpTransportOptions {
 class TcpTransport final : public Transport {
  public:
   // Raises the process's RLIMIT_NOFILE to its hard limit.
-  TcpTransport(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {},
+  TcpTransport(EpollEventLoop& loop, TlsContext tls_context, TcpTransportOptions options = {},
                std::shared_ptr<HostResolver> resolver = std::make_shared<HostResolver>());
   ~TcpTransport() override;
 

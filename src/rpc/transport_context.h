@@ -34,7 +34,7 @@ struct TransportContext {
     return options.receives_revocations && tls_context.get_role() != Role::kServer;
   }
 
-  AsioEventLoop& loop;
+  EpollEventLoop& loop;
   TlsContext tls_context;  // For new connections.
   const TcpTransportOptions options;
   const std::shared_ptr<HostResolver> resolver;  // Shared with the transports of the stream threads.

@@ -50,7 +50,7 @@ class CredentialsTest : public ClusterFixture {
 
   CredentialFiles files{cluster};
   AdminSettings settings;
-  AsioEventLoop loop;
+  EpollEventLoop loop;
 };
 
 TEST_F(CredentialsTest, RevocationSurvivesACrashOfEveryServerAndCanBeUndone) {

@@ -36,7 +36,7 @@ TEST_F(ReadOnlyClockTest, RaisesAClockOnlyToThatOfAnotherSet) {
   files.issue_file("read-only-client", "reader");
   const RouterOptions options{.seed_addresses =
                                   load_admin_settings(cluster.get_path() / "admin.toml")->servers};
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   VolumeLayout layout;
   TcpTransport reader_transport(loop, *TlsContext::load_file(files.get_path("reader")));
   TcpTransport writer_transport(loop, *TlsContext::load_file(files.get_path("client")));

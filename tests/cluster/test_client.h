@@ -28,14 +28,14 @@ class TestClient {
   Status verify_files(const std::string& directory_name, const FileSizes& files);
 
   Client& get_client() { return *client_; }
-  AsioEventLoop& get_loop() { return loop_; }
+  EpollEventLoop& get_loop() { return loop_; }
 
  private:
   Task<Status> publish_file(InodeId directory_id, std::string name, std::size_t size);
   Task<Status> verify_file(InodeId directory_id, std::string name, std::size_t size);
   Status run_all(std::vector<Task<Status>> tasks);
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::unique_ptr<TcpTransport> transport_;
   std::unique_ptr<Client> client_;
 };

@@ -5,7 +5,7 @@
 
 #include "base/common/escape.h"
 #include "base/common/hash.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/runtime/local_disk.h"
 #include "raft/entries.h"
 #include "rpc/message_codec.h"
@@ -23,7 +23,7 @@ using std::filesystem::path;
 using Records = std::map<std::string, std::string>;
 
 struct DataDirectory {
-  DataDirectory(AsioEventLoop& loop, const path& directory)
+  DataDirectory(EpollEventLoop& loop, const path& directory)
       : index_factory(create_rocksdb_index_factory(directory, 32 * kMiB)),
         disk(*LocalDisk::open(loop, directory)),
         engine(*open_storage_engine(loop, *disk, *index_factory, {.reclaim_interval = 1h})) {}
@@ -83,7 +83,7 @@ class LogReplayTest : public testing::TestWithParam<path> {
   }
 
   TemporaryDirectory directory_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
 };
 
 TEST_P(LogReplayTest, ReachesTheStateOfTheRelease) {

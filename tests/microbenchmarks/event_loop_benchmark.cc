@@ -1,4 +1,4 @@
-// Measures the scheduling primitives of AsioEventLoop, and the round trip through a WorkerPool.
+// Measures the scheduling primitives of EpollEventLoop, and the round trip through a WorkerPool.
 #include "base/runtime/async.h"
 #include "base/runtime/worker_pool.h"
 
@@ -6,7 +6,7 @@ namespace shoal {
 namespace {
 
 // `schedule` arranges for the callback that it is given to run later.
-Task<> measure_round_trip(AsioEventLoop& loop, std::string_view name, int count, auto schedule) {
+Task<> measure_round_trip(EpollEventLoop& loop, std::string_view name, int count, auto schedule) {
   const MonotonicTime start_time = loop.now();
   for (int index = 0; index < count; ++index) {
     const Promise<bool> finished(loop);
@@ -16,7 +16,7 @@ Task<> measure_round_trip(AsioEventLoop& loop, std::string_view name, int count,
   fmt::print("{}, then resume a coroutine: {} ns\n", name, (loop.now() - start_time).count() / count);
 }
 
-void measure_timers(AsioEventLoop& loop) {
+void measure_timers(EpollEventLoop& loop) {
   constexpr int kCount = 2000000;
   std::vector<TimerId> timer_ids(10000);
   const MonotonicTime start_time = loop.now();
@@ -28,7 +28,7 @@ void measure_timers(AsioEventLoop& loop) {
              (loop.now() - start_time).count() / kCount);
 }
 
-Task<> run_benchmarks(AsioEventLoop& loop) {
+Task<> run_benchmarks(EpollEventLoop& loop) {
   WorkerPool pool(loop, "benchmark", 1);
   co_await measure_round_trip(loop, "post", 2000000,
                               [&](Callback callback) { loop.post(std::move(callback)); });
@@ -46,6 +46,6 @@ Task<> run_benchmarks(AsioEventLoop& loop) {
 }  // namespace shoal
 
 int main() {
-  shoal::AsioEventLoop loop;
+  shoal::EpollEventLoop loop;
   loop.run_until_complete(shoal::run_benchmarks(loop));
 }

@@ -122,7 +122,7 @@ class Server final : public StateMachine {
     finished.set_value();
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   TcpTransport transport_;
   Address address_;
   std::unique_ptr<IndexFactory> index_factory_;

@@ -185,7 +185,7 @@ class StorageBenchmark {
 
   BenchmarkOptions options_;
   Bytes payload_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   Notifier durable_{loop_};
   std::unique_ptr<IndexFactory> index_factory_ =
       create_rocksdb_index_factory(options_.directory, kIndexMemoryBytes);

@@ -60,7 +60,7 @@ class ServerProcess {
  private:
   [[noreturn]] static void serve(const TlsContext& tls_context, int port_pipe) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-    AsioEventLoop loop;
+    EpollEventLoop loop;
     loop.set_spin_options({.max_duration = spin_duration});
     TcpTransport transport(loop, tls_context);
     transport.set_handler(Service::kSet, [](const Peer&, Message request, Responder responder) {
@@ -101,7 +101,7 @@ Task<std::vector<Duration>> call_repeatedly(Transport& transport, Address addres
 
 void measure_calls(const ServerProcess& server, const TlsContext& tls_context, std::size_t concurrency,
                    std::size_t payload_size) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   loop.set_spin_options({.max_duration = spin_duration});
   TcpTransport transport(loop, tls_context);
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
@@ -133,7 +133,7 @@ void measure_calls(const ServerProcess& server, const TlsContext& tls_context, s
 
 // Opens every connection at once, as after a failover, while an established one measures latency.
 void measure_connections(const ServerProcess& server, const TlsContext& tls_context) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   TcpTransport transport(loop, tls_context, {.handshake_thread_count = 6});
   loop.run_until_complete(call_until_answered(transport, server.get_address(), Channel::kDefault));
   std::vector<Task<int>> callers;

@@ -40,7 +40,7 @@ class AccessTimeTest : public MountTest {
     ASSERT_TRUE(wait_for_access("later"));
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
 };
 
 TEST_F(AccessTimeTest, AReadChangesOnlyTheAccessTime) {

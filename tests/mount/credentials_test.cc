@@ -155,7 +155,7 @@ TEST_F(CredentialsTest, ServersGiveRootNoFileOfARootSquashLibraryClient) {
   switch_role("root-squash-client");
   TestClient test_client(cluster_);
   Client& client = test_client.get_client();
-  AsioEventLoop& loop = test_client.get_loop();
+  EpollEventLoop& loop = test_client.get_loop();
   const Result<Attributes> file = loop.run_until_complete(client.create({kRootInodeId, "file"}, {.uid = 0}));
   ASSERT_TRUE(file);
   EXPECT_EQ(loop.run_until_complete(client.set_attributes(file->inode_id, {.uid = 0})).code(),

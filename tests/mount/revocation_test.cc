@@ -21,7 +21,7 @@ TEST_F(RevocationTest, RevokedMountSaysSoAndContinuesWithANewCredential) {
 
   files.issue_file("client", "replacement");
   std::filesystem::rename(files.get_path("replacement"), files.get_path("client"));
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   for (const path& root : {first_, second_})
     ASSERT_TRUE(wait_until(loop, [&] { return try_open(root / "before", O_RDWR | O_APPEND) == 0; }));
   write_file(first_ / "after", "content");

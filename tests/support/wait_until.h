@@ -3,13 +3,13 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "base/runtime/asio_event_loop.h"
 #include "base/runtime/async.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 
 // Returns false on timeout, which only a failing test reaches.
-[[nodiscard]] inline bool wait_until(AsioEventLoop& loop, absl::FunctionRef<bool()> condition) {
+[[nodiscard]] inline bool wait_until(EpollEventLoop& loop, absl::FunctionRef<bool()> condition) {
   const MonotonicTime deadline = loop.now() + 1min;
   while (!condition()) {
     if (loop.now() > deadline) return false;

@@ -1,13 +1,13 @@
 #include "test_set/memory_store.h"
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
 
 template <typename Value>
 Future<Result<Value>> make_ready_future(Value value) {
-  static AsioEventLoop idle_loop;
+  static EpollEventLoop idle_loop;
   const Promise<Result<Value>> promise(idle_loop);
   promise.set_value(std::move(value));
   return promise.get_future();

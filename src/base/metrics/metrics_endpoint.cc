@@ -19,7 +19,7 @@ using MetricFamilies = std::vector<prometheus::MetricFamily>;
 
 class LoopCollectable final : public prometheus::Collectable {
  public:
-  LoopCollectable(AsioEventLoop& loop, std::weak_ptr<MetricsEndpoint::Collector> collector)
+  LoopCollectable(EpollEventLoop& loop, std::weak_ptr<MetricsEndpoint::Collector> collector)
       : loop_(loop), collector_(std::move(collector)) {}
 
   MetricFamilies Collect() const override {
@@ -37,13 +37,13 @@ class LoopCollectable final : public prometheus::Collectable {
   }
 
  private:
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::weak_ptr<MetricsEndpoint::Collector> collector_;
 };
 
 class HttpEndpoint final : public MetricsEndpoint {
  public:
-  HttpEndpoint(AsioEventLoop& loop, const Address& address, Collector collect_metrics)
+  HttpEndpoint(EpollEventLoop& loop, const Address& address, Collector collect_metrics)
       : collector_(std::make_shared<Collector>(std::move(collect_metrics))),
         collectable_(std::make_shared<LoopCollectable>(loop, collector_)),
         exposer_(std::make_unique<prometheus::Exposer>(address)) {
@@ -63,7 +63,7 @@ class HttpEndpoint final : public MetricsEndpoint {
 
 }  // namespace
 
-Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::open(AsioEventLoop& loop, const Address& address,
+Result<std::unique_ptr<MetricsEndpoint>> MetricsEndpoint::open(EpollEventLoop& loop, const Address& address,
                                                                Collector collect_metrics) {
   if (address.empty()) return {nullptr};
   if (const Result<HostAndPort> parsed = parse_address(address); !parsed) {

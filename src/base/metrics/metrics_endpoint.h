@@ -7,7 +7,7 @@
 
 #include "base/common/result.h"
 #include "base/metrics/metric_snapshot.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "rpc/transport.h"
 
 namespace shoal {
@@ -19,7 +19,7 @@ class MetricsEndpoint {
   // Returns null, and starts no thread, if `address` is empty. Destroy the endpoint on the thread of `loop`;
   // `collect_metrics` runs on that thread, and never after the destruction. Blocks for up to 10 s while
   // the port is in use.
-  static Result<std::unique_ptr<MetricsEndpoint>> open(AsioEventLoop& loop, const Address& address,
+  static Result<std::unique_ptr<MetricsEndpoint>> open(EpollEventLoop& loop, const Address& address,
                                                        Collector collect_metrics);
   virtual ~MetricsEndpoint() = default;
 

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/common/thread.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 
@@ -17,14 +17,14 @@ class EventLoopThread {
   ~EventLoopThread() { stop(); }
 
   // Other threads may call only its thread-safe functions.
-  AsioEventLoop& get_loop() { return loop_; }
+  EpollEventLoop& get_loop() { return loop_; }
   // Returns once the thread has ended.
   void stop();
   // Returns once the loop has returned or its thread has failed. Thread-safe.
   void wait_until_stopped() const { thread_.wait_until_stopped(); }
 
  private:
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   Thread thread_;
 };
 

@@ -46,7 +46,7 @@ Result<FileDescriptor> lock_directory(const fs::path& directory) {
 }  // namespace
 
 struct LocalDisk::State {
-  State(AsioEventLoop& loop, fs::path path, FileDescriptor lock, std::unique_ptr<SyncedWriter> writer,
+  State(EpollEventLoop& loop, fs::path path, FileDescriptor lock, std::unique_ptr<SyncedWriter> writer,
         const LocalDiskOptions& options)
       : directory(std::move(path)),
         directory_lock(std::move(lock)),
@@ -61,7 +61,7 @@ struct LocalDisk::State {
   WorkerPool background_pool;
 };
 
-Result<std::unique_ptr<LocalDisk>> LocalDisk::open(AsioEventLoop& loop, const fs::path& directory,
+Result<std::unique_ptr<LocalDisk>> LocalDisk::open(EpollEventLoop& loop, const fs::path& directory,
                                                    LocalDiskOptions options) {
   SHOAL_TRY(create_data_directory(directory));
   SHOAL_ASSIGN(FileDescriptor lock, lock_directory(directory));

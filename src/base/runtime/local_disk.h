@@ -6,8 +6,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "base/runtime/asio_event_loop.h"
 #include "base/runtime/disk.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 
@@ -19,7 +19,7 @@ struct LocalDiskOptions {
 class LocalDisk final : public Disk {
  public:
   // Creates `directory` (mode 0700) if it is missing. Fails with kWouldBlock if it is already locked.
-  static Result<std::unique_ptr<LocalDisk>> open(AsioEventLoop& loop, const std::filesystem::path& directory,
+  static Result<std::unique_ptr<LocalDisk>> open(EpollEventLoop& loop, const std::filesystem::path& directory,
                                                  LocalDiskOptions options = {});
   ~LocalDisk() override;
 

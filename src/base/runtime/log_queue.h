@@ -14,7 +14,7 @@ namespace shoal {
 
 class LogQueue {
  public:
-  LogQueue(AsioEventLoop& loop, std::unique_ptr<SyncedWriter> writer)
+  LogQueue(EpollEventLoop& loop, std::unique_ptr<SyncedWriter> writer)
       : writer_(std::move(writer)), thread_(loop, "disk-log", 1) {}
 
   // As in Disk.

@@ -4,14 +4,14 @@
 #include <ctime>
 #include <random>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
 
 // Scalar arithmetic in registers, so that a thread that has just woken, with cold caches, is no slower. Four
 // independent chains fill the core, so that a busy sibling hyperthread shows.
-Duration measure_probe_time(const AsioEventLoop& loop) {
+Duration measure_probe_time(const EpollEventLoop& loop) {
   constexpr int kStepCount = 2000;
   const MonotonicTime start_time = loop.now();
   const auto seed = static_cast<std::uint32_t>(start_time.time_since_epoch().count());
@@ -28,7 +28,7 @@ Duration measure_probe_time(const AsioEventLoop& loop) {
 
 }  // namespace
 
-LoopUsage sample_loop_usage(const AsioEventLoop& loop) {
+LoopUsage sample_loop_usage(const EpollEventLoop& loop) {
   timespec cpu_time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &cpu_time);
   return {.wait_time = loop.get_wait_time(),

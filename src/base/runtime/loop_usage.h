@@ -5,7 +5,7 @@
 
 namespace shoal {
 
-class AsioEventLoop;
+class EpollEventLoop;
 
 struct LoopUsage {
   Duration wait_time{};   // Cumulative time spent waiting for events.
@@ -14,6 +14,6 @@ struct LoopUsage {
 };
 
 // Call it on the loop's thread.
-LoopUsage sample_loop_usage(const AsioEventLoop& loop);
+LoopUsage sample_loop_usage(const EpollEventLoop& loop);
 
 }  // namespace shoal

@@ -21,4 +21,16 @@ class BlockedSignalsScope {
   sigset_t previous_mask_{};
 };
 
+// While it exists, SIGTERM and SIGINT are counted, and each writes to an eventfd. A process has at most one.
+class TerminationSignals {
+ public:
+  explicit TerminationSignals(int event_descriptor);
+  TerminationSignals(const TerminationSignals&) = delete;
+  TerminationSignals& operator=(const TerminationSignals&) = delete;
+  ~TerminationSignals();
+
+  // Returns the number of signals since the previous call.
+  static int take_count();
+};
+
 }  // namespace shoal

@@ -16,7 +16,7 @@ constexpr Duration kMaxSpinningWriteDuration = 800us;
 
 }  // namespace
 
-Result<std::unique_ptr<SyncedWriter>> SyncedWriter::create(AsioEventLoop& loop) {
+Result<std::unique_ptr<SyncedWriter>> SyncedWriter::create(EpollEventLoop& loop) {
   std::unique_ptr<SyncedWriter> writer(new SyncedWriter(loop));
   writer->completion_event_ = FileDescriptor(::eventfd(0, EFD_CLOEXEC));
   if (!writer->completion_event_) return make_system_error(errno, "eventfd");

@@ -12,15 +12,15 @@
 
 #include <memory>
 
-#include "base/runtime/asio_event_loop.h"
 #include "base/runtime/disk.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/runtime/file_descriptor.h"
 
 namespace shoal {
 
 class SyncedWriter {
  public:
-  static Result<std::unique_ptr<SyncedWriter>> create(AsioEventLoop& loop);
+  static Result<std::unique_ptr<SyncedWriter>> create(EpollEventLoop& loop);
   SyncedWriter(const SyncedWriter&) = delete;
   SyncedWriter& operator=(const SyncedWriter&) = delete;
   ~SyncedWriter();
@@ -29,13 +29,13 @@ class SyncedWriter {
   void start_write(SyncedWrite write, StatusCallback on_complete);
 
  private:
-  explicit SyncedWriter(AsioEventLoop& loop) : loop_(loop), refusal_timer_(loop) {}
+  explicit SyncedWriter(EpollEventLoop& loop) : loop_(loop), refusal_timer_(loop) {}
 
   void submit_remainder();
   void reap_completion();
   void finish_write(Status status);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   aio_context_t context_ = 0;
   FileDescriptor completion_event_;
   std::unique_ptr<DescriptorWatch> watch_;

@@ -4,7 +4,7 @@
 
 namespace shoal {
 
-WorkerPool::WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
+WorkerPool::WorkerPool(EpollEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
                        Duration idle_timeout)
     : loop_(loop),
       thread_name_(std::move(thread_name)),

@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/common/thread.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 
@@ -19,7 +19,7 @@ class WorkerPool {
   static constexpr Duration kDefaultIdleTimeout = 5s;
 
   // `thread_name` has at most 15 characters.
-  WorkerPool(AsioEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
+  WorkerPool(EpollEventLoop& loop, std::string thread_name, std::size_t max_thread_count,
              Duration idle_timeout = kDefaultIdleTimeout);
   ~WorkerPool();
 
@@ -42,7 +42,7 @@ class WorkerPool {
   void run_thread(std::list<Thread>::iterator thread);
   bool wait_for_job(std::unique_lock<std::mutex>& lock);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   const std::string thread_name_;
   const std::size_t max_thread_count_;
   const Duration idle_timeout_;

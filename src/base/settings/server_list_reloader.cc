@@ -4,7 +4,7 @@
 
 namespace shoal {
 
-ServerListReloader::ServerListReloader(AsioEventLoop& loop, std::filesystem::path path,
+ServerListReloader::ServerListReloader(EpollEventLoop& loop, std::filesystem::path path,
                                        std::vector<Address> servers)
     : path_(std::move(path)),
       state_(std::make_shared<State>(State{.servers = std::move(servers)})),

@@ -10,7 +10,7 @@ namespace shoal {
 class ServerListReloader {
  public:
   // `path` is absolute, and `servers` is its present list.
-  ServerListReloader(AsioEventLoop& loop, std::filesystem::path path, std::vector<Address> servers);
+  ServerListReloader(EpollEventLoop& loop, std::filesystem::path path, std::vector<Address> servers);
 
   // Starts a read unless one is pending. Returns the list of the last read that found a valid file.
   std::vector<Address> poll_servers();

@@ -36,7 +36,7 @@ class KernelCaller {
     std::uint64_t length = 0;
   };
 
-  explicit KernelCaller(AsioEventLoop& loop);
+  explicit KernelCaller(EpollEventLoop& loop);
 
   // Call it first. `descriptor` is a FUSE device of the mount. The watchdog passes no `mount_point`.
   Status attach_device(int descriptor, std::filesystem::path mount_point);
@@ -145,7 +145,7 @@ class KernelCaller {
   Task<std::size_t> notify_nodes_until_blocked(std::vector<std::uint64_t> node_ids,
                                                std::function<int(std::uint64_t)> notify);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   FileDescriptor device_;
   MountPoint mount_point_;
   std::size_t running_count_ = 0;

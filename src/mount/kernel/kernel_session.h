@@ -12,7 +12,7 @@
 #include <string>
 #include <vector>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "mount/file_system.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/reply_queue.h"
@@ -26,7 +26,7 @@ namespace shoal {
 
 class KernelSession {
  public:
-  KernelSession(AsioEventLoop& loop, KernelCaller& kernel, Watchdog& watchdog)
+  KernelSession(EpollEventLoop& loop, KernelCaller& kernel, Watchdog& watchdog)
       : loop_(loop), kernel_(kernel), watchdog_(watchdog), initialized_(loop), ended_(loop) {}
   KernelSession(const KernelSession&) = delete;
   KernelSession& operator=(const KernelSession&) = delete;
@@ -69,7 +69,7 @@ class KernelSession {
   void handle_request();
   ssize_t write_reply(std::span<iovec> parts);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   KernelCaller& kernel_;
   Watchdog& watchdog_;
   FileSystem* file_system_ = nullptr;

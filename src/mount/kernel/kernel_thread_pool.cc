@@ -152,7 +152,7 @@ struct KernelThreadPool::SharedState {
   bool is_stopping = false;
 };
 
-KernelThreadPool::KernelThreadPool(AsioEventLoop& loop)
+KernelThreadPool::KernelThreadPool(EpollEventLoop& loop)
     : loop_(loop), state_(std::make_shared<SharedState>()), retry_timer_(loop) {}
 
 KernelThreadPool::~KernelThreadPool() {

@@ -14,7 +14,7 @@
 #include <memory>
 
 #include "base/common/result.h"
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 
@@ -38,7 +38,7 @@ class KernelThreadPool {
 
   static constexpr std::size_t kReservedThreadCount = 12;
 
-  explicit KernelThreadPool(AsioEventLoop& loop);
+  explicit KernelThreadPool(EpollEventLoop& loop);
   KernelThreadPool(const KernelThreadPool&) = delete;
   KernelThreadPool& operator=(const KernelThreadPool&) = delete;
   ~KernelThreadPool();
@@ -55,7 +55,7 @@ class KernelThreadPool {
   void start_threads();
   void run_callbacks();
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::shared_ptr<SharedState> state_;
   std::unique_ptr<DescriptorWatch> event_watch_;
   Timer retry_timer_;

@@ -21,7 +21,7 @@ thread_local ReplyQueue* current_queue = nullptr;  // NOLINT(*-avoid-non-const-g
 
 }  // namespace
 
-ReplyQueue::ReplyQueue(AsioEventLoop& loop, int descriptor, WriteFunction write_function)
+ReplyQueue::ReplyQueue(EpollEventLoop& loop, int descriptor, WriteFunction write_function)
     : loop_(loop),
       descriptor_(descriptor),
       write_function_(write_function),

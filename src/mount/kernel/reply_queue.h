@@ -28,7 +28,7 @@ class ReplyQueue {
  public:
   using WriteFunction = ssize_t (*)(int descriptor, const void* message, std::size_t size);
 
-  ReplyQueue(AsioEventLoop& loop, int descriptor, WriteFunction write_function = ::write);
+  ReplyQueue(EpollEventLoop& loop, int descriptor, WriteFunction write_function = ::write);
   ReplyQueue(const ReplyQueue&) = delete;
   ReplyQueue& operator=(const ReplyQueue&) = delete;
   ~ReplyQueue();
@@ -58,7 +58,7 @@ class ReplyQueue {
   void run_writer(bool may_spin);
   [[nodiscard]] bool has_untaken_reply() const { return taken_count_ != pushed_count_; }
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   int descriptor_;
   WriteFunction write_function_;
   bool is_batching_ = false;

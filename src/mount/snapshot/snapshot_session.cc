@@ -12,7 +12,7 @@
 
 namespace shoal {
 
-Task<Status> serve_snapshot(AsioEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
+Task<Status> serve_snapshot(EpollEventLoop& loop, Client& client, KernelCaller& kernel, Watchdog& watchdog,
                             const MountOptions& options, bool squashes_root,
                             const std::function<void()>& report_ready) {
   if (!options.metrics_address.empty())

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kCheckDelay = 250ms;
 
-Task<> wait_for_request(AsioEventLoop& loop, int device) {
+Task<> wait_for_request(EpollEventLoop& loop, int device) {
   const Promise<bool> readable(loop);
   const auto watch = loop.watch_descriptor(device, [&] { readable.set_value(true); });
   co_await readable.get_future();
@@ -31,7 +31,7 @@ bool is_superblock_removed(int device) {
 
 }  // namespace
 
-Task<> answer_unmount(AsioEventLoop& loop, const SharedRequests& requests, int mount_device) {
+Task<> answer_unmount(EpollEventLoop& loop, const SharedRequests& requests, int mount_device) {
   while (true) {
     if (requests.consumed_size == requests.forwarded_size) co_await wait_for_request(loop, mount_device);
     co_await sleep_for(loop, kCheckDelay);

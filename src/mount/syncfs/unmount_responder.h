@@ -2,7 +2,7 @@
 // uninterruptibly. The mount cannot reply if it is stopped, or if that thread runs its event loop.
 #pragma once
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/runtime/task.h"
 #include "mount/watchdog/shared_requests.h"
 
@@ -10,6 +10,6 @@ namespace shoal {
 
 // For the watchdog. Fails the requests that remain unanswered once the file system has no reference.
 // It runs until it is cancelled.
-Task<> answer_unmount(AsioEventLoop& loop, const SharedRequests& requests, int mount_device);
+Task<> answer_unmount(EpollEventLoop& loop, const SharedRequests& requests, int mount_device);
 
 }  // namespace shoal

@@ -57,7 +57,7 @@ struct WatchdogEntry {
   std::atomic<std::uint64_t> cached_end;
 };
 
-class AsioEventLoop;
+class EpollEventLoop;
 struct SharedRequests;
 
 class Watchdog {
@@ -75,10 +75,10 @@ class Watchdog {
   // `device` is the descriptor from which the mount reads requests.
   Status start_process(int device, dev_t file_system_device);
   // Replaces the process whenever it ends. Returns only if that fails, and the mount must then end.
-  Task<Status> supervise_process(AsioEventLoop& loop);
+  Task<Status> supervise_process(EpollEventLoop& loop);
   // Lets the watchdog act as if the mount had ended, and returns once it has removed the pages of every
   // entry. Call it after the last reply.
-  Task<> remove_all_pages(AsioEventLoop& loop);
+  Task<> remove_all_pages(EpollEventLoop& loop);
   [[nodiscard]] SharedRequests& get_shared_requests() const;
   // If millions of files are open, the watchdog does not see the entry.
   std::shared_ptr<WatchdogEntry> add_entry(std::uint64_t node_id);
@@ -93,7 +93,7 @@ class Watchdog {
 
  private:
   Status spawn_process();
-  Task<> wait_for_process_end(AsioEventLoop& loop);
+  Task<> wait_for_process_end(EpollEventLoop& loop);
   void wake_process() const;
 
   SharedMemory* memory_ = nullptr;

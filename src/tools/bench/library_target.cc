@@ -141,7 +141,7 @@ class LibraryTarget final : public Target {
   [[nodiscard]] std::size_t get_default_client_count() const override { return kDefaultClusterClientCount; }
   [[nodiscard]] std::size_t get_thread_count(std::size_t client_count) const override { return client_count; }
 
-  std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& /*loop*/, std::size_t first_index,
+  std::vector<std::unique_ptr<FileSystem>> create_clients(EpollEventLoop& /*loop*/, std::size_t first_index,
                                                           std::size_t count) const override {
     std::vector<std::unique_ptr<FileSystem>> clients;
     for (std::size_t index = first_index; index < first_index + count; ++index) {

@@ -140,7 +140,7 @@ class SessionTarget final : public Target {
     return std::min(client_count, options_.get_loop_thread_count());
   }
 
-  std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& loop, std::size_t /*first_index*/,
+  std::vector<std::unique_ptr<FileSystem>> create_clients(EpollEventLoop& loop, std::size_t /*first_index*/,
                                                           std::size_t count) const override {
     TcpTransportOptions transport_options;
     // Thousands of transports in one process would each start a thread for every poll.

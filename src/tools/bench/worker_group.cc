@@ -64,7 +64,7 @@ class WorkerGroup::WorkerThread {
   std::thread thread_;
 };
 
-WorkerGroup::WorkerGroup(AsioEventLoop& loop, const Target& target, RunState& run) : loop_(loop) {
+WorkerGroup::WorkerGroup(EpollEventLoop& loop, const Target& target, RunState& run) : loop_(loop) {
   const std::size_t thread_count = target.get_thread_count(run.worker_count);
   for (std::size_t thread_index = 0; thread_index < thread_count; ++thread_index) {
     const std::size_t first_index = run.worker_count * thread_index / thread_count;

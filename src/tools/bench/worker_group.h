@@ -12,7 +12,7 @@ namespace shoal::bench {
 
 class WorkerGroup {
  public:
-  WorkerGroup(AsioEventLoop& loop, const Target& target, RunState& run);
+  WorkerGroup(EpollEventLoop& loop, const Target& target, RunState& run);
   ~WorkerGroup();
 
   // Each waits for all calls and returns one of their errors, if any. Neither may be cancelled.
@@ -30,7 +30,7 @@ class WorkerGroup {
 
   Task<Status> run_on_threads(TaskFactory create_tasks);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   std::vector<std::unique_ptr<WorkerThread>> threads_;
 };
 

@@ -27,7 +27,7 @@ Status run_admin_action(const AdminOptions& options, const AdminAction& action) 
   spdlog::set_level(spdlog::level::err);
   SHOAL_ASSIGN(const AdminSettings settings, load_admin_settings(options.settings_path));
   SHOAL_ASSIGN(TlsContext tls_context, load_credential(settings.credential, Role::kAdministrator));
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   TcpTransport transport(loop, std::move(tls_context));
   AdminClient client(transport, settings.config_servers, options.request_timeout, settings.servers);
   const AdminContext context{client, settings, options.request_timeout, options.prints_json, loop};

@@ -1,7 +1,7 @@
 // What the commands that take admin.toml share: options, the connection and the output of a change.
 #pragma once
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/settings/admin_settings.h"
 #include "tools/admin/admin_client.h"
 #include "tools/cli/command_line.h"
@@ -13,7 +13,7 @@ struct AdminContext {
   const AdminSettings& settings;
   Duration request_timeout;
   bool prints_json;
-  AsioEventLoop& loop;
+  EpollEventLoop& loop;
 };
 
 using AdminAction = std::function<Task<Status>(const AdminContext&)>;

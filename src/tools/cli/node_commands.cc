@@ -84,7 +84,7 @@ Status run_node(const NodeSettings& settings, Options options) {
   // A killed process holds its locks and its port until all its threads have exited.
   if (!settings.pid_file.empty())
     SHOAL_TRY(wait_for_release(ErrorCode::kWouldBlock, [&] { return lock_pid_file(settings.pid_file); }));
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   loop.set_spin_options(make_daemon_spin_options(settings.spin_duration));
   loop.set_termination_handler([&loop] { loop.stop(); });
   // The index and the engine's own caches share the memory setting equally.

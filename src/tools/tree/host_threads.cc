@@ -9,7 +9,7 @@ constexpr std::size_t kMaxGroupSize = 16;
 
 }  // namespace
 
-HostThreads::HostThreads(AsioEventLoop& loop) : loop_(loop), pool_(loop, "shoal-copy", kThreadCount) {}
+HostThreads::HostThreads(EpollEventLoop& loop) : loop_(loop), pool_(loop, "shoal-copy", kThreadCount) {}
 
 Future<bool> HostThreads::submit_call(Callback call, CallLength length) {
   CallGroup own_group;

@@ -13,7 +13,7 @@ enum class CallLength : std::uint8_t { kShort, kLong };
 
 class HostThreads {
  public:
-  explicit HostThreads(AsioEventLoop& loop);
+  explicit HostThreads(EpollEventLoop& loop);
 
   // Returns the result of `function`.
   template <typename Function>
@@ -33,7 +33,7 @@ class HostThreads {
   Future<bool> submit_call(Callback call, CallLength length);
   void submit_group(CallGroup group);
 
-  AsioEventLoop& loop_;
+  EpollEventLoop& loop_;
   CallGroup short_calls_;
   Timer flush_timer_{loop_};
   WorkerPool pool_;

@@ -99,7 +99,7 @@ class FaultyTarget final : public Target {
   [[nodiscard]] std::size_t get_thread_count(std::size_t client_count) const override {
     return std::min<std::size_t>(client_count, 2);
   }
-  std::vector<std::unique_ptr<FileSystem>> create_clients(AsioEventLoop& /*loop*/,
+  std::vector<std::unique_ptr<FileSystem>> create_clients(EpollEventLoop& /*loop*/,
                                                           std::size_t /*first_index*/,
                                                           std::size_t count) const override {
     std::vector<std::unique_ptr<FileSystem>> clients(count);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <linux/fuse.h>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -47,7 +47,7 @@ class DirectoryHandleTest : public testing::Test {
     return names;
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   int listing_count_ = 0;
   std::uint64_t first_index_ = 0;
   DirectoryHandle handle_{loop_, 2, 1, [this] {

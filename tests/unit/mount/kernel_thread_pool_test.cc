@@ -58,7 +58,7 @@ class KernelThreadPoolTest : public testing::Test {
     return std::set(thread_ids.begin(), thread_ids.end()).size();
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   FileDescriptor other_file_{::open("/dev/null", O_RDONLY | O_CLOEXEC)};
   FileDescriptor device_{::open("/dev/null", O_RDONLY | O_CLOEXEC)};
   KernelThreadPool pool_{loop_};

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -24,7 +24,7 @@ class OwnRequestClockTest : public testing::Test {
     completion_timer_.start(delay, [this] { is_done_ = true; });
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   OwnRequestClock clock_{loop_};
   Notifier notifier_{loop_};
   Timer completion_timer_{loop_};

@@ -11,7 +11,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "mount/procfs/thread_status.h"
 
 namespace shoal {
@@ -26,7 +26,7 @@ class PendingMovesTest : public testing::Test {
  protected:
   static constexpr NodeId kNodeId = 2;
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   KernelCaller kernel_{loop_};
   NodeTable nodes_;
   ReplyTracker replies_{loop_, kernel_, nodes_};

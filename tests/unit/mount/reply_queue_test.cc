@@ -67,7 +67,7 @@ class ReplyQueueTest : public testing::Test {
     return get_device().replies;
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   ReplyQueue queue_{loop_, /*descriptor=*/-1, write_to_device};
 };
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -22,7 +22,7 @@ class RunningPlansTest : public testing::Test {
     return plans.try_start_plan(second, {}) != nullptr;
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
 };
 
 TEST_F(RunningPlansTest, RunsOnlyIndependentPlansConcurrently) {

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -15,7 +15,7 @@ class TruncationTrackerTest : public testing::Test {
     return loop_.run_until_complete(tracker_.wait_for_truncation(node_id));
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   TruncationTracker tracker_{loop_};
   Timer timer_{loop_};
 };

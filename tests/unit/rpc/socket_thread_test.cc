@@ -25,14 +25,14 @@ std::uint64_t count_socket_thread_waits() {
   return total_count;
 }
 
-void consume_cpu_time(const AsioEventLoop& loop, Duration duration) {
+void consume_cpu_time(const EpollEventLoop& loop, Duration duration) {
   const Duration end_time = sample_loop_usage(loop).cpu_time + duration;
   while (sample_loop_usage(loop).cpu_time < end_time) {
   }
 }
 
 TEST(SocketThreadPoolTest, OffersThreadsOnlyWhileTheLoopUsesCpuTime) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   IoScheduler scheduler(loop);
   SocketThreadPool pool(
       loop, {.thread_count = 1, .min_core_usage = 0.1, .min_connection_count = 0, .sample_interval = 1ms},
@@ -58,7 +58,7 @@ TEST(SocketThreadPoolTest, OffersThreadsOnlyWhileTheLoopUsesCpuTime) {
 
 TEST(SocketThreadPoolTest, OffersThreadsOnlyForManyConnections) {
   const auto is_thread_offered = [](std::size_t connection_count) {
-    AsioEventLoop loop;
+    EpollEventLoop loop;
     IoScheduler scheduler(loop);
     SocketThreadPool pool(loop, {.thread_count = 1, .min_core_usage = 0, .sample_interval = 1ms}, scheduler);
     EXPECT_EQ(pool.select_thread(/*is_client=*/true), nullptr);

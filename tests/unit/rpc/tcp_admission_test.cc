@@ -114,7 +114,7 @@ TEST_F(TcpTransportTest, ReplyIsDeferredOnlyWhileItsConnectionWaits) {
 
 TEST(IoSchedulerTest, SlowOperationsRunInOrderAndInSeparateIterations) {
   constexpr int kOperationCount = 3;
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   IoScheduler scheduler(loop);
   std::string events;
   for (int index = 0; index < kOperationCount; ++index) {

@@ -33,7 +33,7 @@ class PlainClient {
 // An authenticated connection that sends any frame.
 class FrameClient final : public ConnectionObserver {
  public:
-  FrameClient(AsioEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
+  FrameClient(EpollEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
               const Address& address)
       : context_{.loop = loop, .tls_context = std::move(tls_context), .options = options} {
     connection_->connect(*parse_numeric_address(*parse_address(address)), context_.options.silence_timeout);
@@ -113,7 +113,7 @@ TEST_F(TcpTransportTest, SlowHandlerIsNotMistakenForSilence) {
 }
 
 TEST_F(TcpTransportTest, SilentConnectionIsReplaced) {
-  AsioEventLoop server_loop;  // The server is paused whenever this loop does not run.
+  EpollEventLoop server_loop;  // The server is paused whenever this loop does not run.
   TcpTransport server(server_loop, authority_.issue_context(Role::kServer), kOptions);
   address_ = *server.listen("127.0.0.1:0");
   server.set_handler(Service::kNode, record_messages());
@@ -133,7 +133,7 @@ TEST_F(TcpTransportTest, SilentConnectionIsReplaced) {
 }
 
 TEST_F(TcpTransportTest, LateReplyOfAPausedServerCounts) {
-  AsioEventLoop server_loop;  // The server is paused whenever this loop does not run.
+  EpollEventLoop server_loop;  // The server is paused whenever this loop does not run.
   TcpTransport server(server_loop, authority_.issue_context(Role::kServer), kOptions);
   address_ = *server.listen("127.0.0.1:0");
   server.set_handler(Service::kNode, record_messages());

@@ -93,7 +93,7 @@ class TcpTransportTest : public ::testing::Test {
   void run_for(Duration duration) { loop_.run_until_complete(sleep_for(loop_, duration)); }
 
   TestAuthority authority_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   Address address_ = "127.0.0.1:0";
   std::vector<ReceivedMessage> received_;
   std::unique_ptr<TcpTransport> server_;

@@ -20,7 +20,7 @@ class LocalDiskTest : public ::testing::Test {
  protected:
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "server" / "data";
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::unique_ptr<LocalDisk> disk_ = *LocalDisk::open(loop_, path_);
 };
 

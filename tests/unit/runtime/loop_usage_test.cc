@@ -2,14 +2,14 @@
 
 #include <gtest/gtest.h>
 
-#include "base/runtime/asio_event_loop.h"
 #include "base/runtime/async.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
 
 TEST(LoopUsageTest, OnlyWaitingCountsAsWaitTime) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   const LoopUsage first = sample_loop_usage(loop);
   const LoopUsage second = sample_loop_usage(loop);
   EXPECT_GT(first.probe_time, 0s);

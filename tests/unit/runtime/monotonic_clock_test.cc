@@ -5,7 +5,7 @@
 #include <fstream>
 #include <functional>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -23,11 +23,11 @@ int run_in_child(const std::function<int()>& body) {
 // A time namespace advances CLOCK_BOOTTIME without CLOCK_MONOTONIC, as a suspension does.
 TEST(MonotonicClock, EventLoopCountsSuspendedTime) {
   const int exit_code = run_in_child([] {
-    const MonotonicTime start_time = AsioEventLoop().now();
+    const MonotonicTime start_time = EpollEventLoop().now();
     if (::unshare(CLONE_NEWTIME) != 0) return kUnsupportedExitCode;
     std::ofstream("/proc/self/timens_offsets") << "boottime 86400 0\n";
     return run_in_child(
-        [&] { return AsioEventLoop().now() - start_time >= 24h ? EXIT_SUCCESS : EXIT_FAILURE; });
+        [&] { return EpollEventLoop().now() - start_time >= 24h ? EXIT_SUCCESS : EXIT_FAILURE; });
   });
   if (exit_code == kUnsupportedExitCode) GTEST_SKIP() << "cannot create a time namespace";
   EXPECT_EQ(exit_code, EXIT_SUCCESS);

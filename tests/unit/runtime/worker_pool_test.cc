@@ -11,7 +11,7 @@ namespace {
 
 TEST(WorkerPoolTest, OneThreadKeepsOrderAcrossIdleExits) {
   constexpr int kJobCount = 300;
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   int started_count = 0;
   int completed_count = 0;
   WorkerPool pool(loop, "test", 1, 1us);
@@ -24,7 +24,7 @@ TEST(WorkerPoolTest, OneThreadKeepsOrderAcrossIdleExits) {
 }
 
 TEST(WorkerPoolTest, SpinningMissesNoJobOrCompletion) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   loop.set_spin_options({.max_duration = 50us});
   int completed_count = 0;
   WorkerPool pool(loop, "test", 1);
@@ -41,7 +41,7 @@ TEST(WorkerPoolTest, SpinningMissesNoJobOrCompletion) {
 
 TEST(WorkerPoolTest, RunsJobsConcurrently) {
   constexpr int kThreadCount = 3;
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   std::latch all_started(kThreadCount);
   int completed_count = 0;
   WorkerPool pool(loop, "test", kThreadCount);
@@ -52,7 +52,7 @@ TEST(WorkerPoolTest, RunsJobsConcurrently) {
 }
 
 TEST(WorkerPoolTest, DestroysWorkOnTheLoopThread) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   std::thread::id destroying_thread;
   WorkerPool pool(loop, "test", 1);
   std::shared_ptr<void> resource(nullptr, [&](void*) { destroying_thread = std::this_thread::get_id(); });
@@ -61,7 +61,7 @@ TEST(WorkerPoolTest, DestroysWorkOnTheLoopThread) {
 }
 
 TEST(WorkerPoolTest, DestructorWaitsForRunningWork) {
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   std::latch started(1);
   bool is_finished = false;
   {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 namespace shoal {
 namespace {
@@ -30,7 +30,7 @@ class ScanSchedulerTest : public testing::Test {
     loop.run_until_complete(await_all(loop, std::move(scans)));
   }
 
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   ScanScheduler scheduler{loop};
   std::string events;
   std::vector<std::uint32_t> page_sizes;

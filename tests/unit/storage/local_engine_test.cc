@@ -104,7 +104,7 @@ class LocalEngineTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::unique_ptr<IndexFactory> index_factory_ =
       create_rocksdb_index_factory(directory_.get_path(), 4 * kMiB);
   std::unique_ptr<LocalDisk> disk_;

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 #include "base/runtime/local_disk.h"
 #include "support/temporary_directory.h"
 
@@ -25,7 +25,7 @@ class SuperblockTest : public testing::Test {
   }
 
   TemporaryDirectory directory_;
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   std::unique_ptr<LocalDisk> disk_ = *LocalDisk::open(loop_, directory_.get_path());
 };
 

@@ -177,7 +177,7 @@ Result<std::size_t> start_cluster_nodes(const ClusterDirectory& directory, Clust
                                         std::vector<LocalNode> nodes, Duration timeout) {
   SHOAL_ASSIGN(TlsContext tls_context,
                load_credential(directory.get_credential_path(Role::kAdministrator), Role::kAdministrator));
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   TcpTransport transport(loop, std::move(tls_context));
   NodeLauncher launcher(std::move(nodes));
   ClusterStartup startup(directory, settings, launcher, transport, timeout);

@@ -13,7 +13,7 @@ Status write_output(const std::string& text) {
 
 }  // namespace
 
-ListWriter::ListWriter(AsioEventLoop& loop, Format format, std::string_view list_name,
+ListWriter::ListWriter(EpollEventLoop& loop, Format format, std::string_view list_name,
                        tree::Progress& progress)
     : format_(format), progress_(progress), write_permit_(loop, 1), threads_(loop) {
   if (is_json()) buffer_ = fmt::format(R"({{"{}":[)", list_name);

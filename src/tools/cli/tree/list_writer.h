@@ -15,7 +15,7 @@ class ListWriter {
   enum class Format : std::uint8_t { kLines, kNulTerminated, kJson };
 
   // The JSON document is an object whose first member, `list_name`, is the list.
-  ListWriter(AsioEventLoop& loop, Format format, std::string_view list_name, tree::Progress& progress);
+  ListWriter(EpollEventLoop& loop, Format format, std::string_view list_name, tree::Progress& progress);
 
   [[nodiscard]] bool is_json() const { return format_ == Format::kJson; }
   void add_path(std::string_view prefix, std::string_view path);

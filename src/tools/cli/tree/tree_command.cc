@@ -31,7 +31,7 @@ Task<Result<tree::VolumeLocation>> locate_mounted_path(Client& client, const Cal
 }  // namespace
 
 struct TreeCommand::Connection {
-  Connection(AsioEventLoop& loop, const TlsContext& tls_context, const ClientSettings& settings,
+  Connection(EpollEventLoop& loop, const TlsContext& tls_context, const ClientSettings& settings,
              Caller caller)
       : identity(std::move(caller)),
         transport(loop, tls_context),

@@ -39,7 +39,7 @@ class TreeCommand {
   void print_json_result(Json result) const { print_json(make_json_result(std::move(result))); }
   [[nodiscard]] Status get_status() const { return progress.get_status(); }
 
-  AsioEventLoop loop;
+  EpollEventLoop loop;
   tree::Progress progress;
 
  private:

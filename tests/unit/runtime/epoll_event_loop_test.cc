@@ -1,4 +1,4 @@
-#include "base/runtime/asio_event_loop.h"
+#include "base/runtime/epoll_event_loop.h"
 
 #include <gmock/gmock.h>
 #include <sys/socket.h>
@@ -12,6 +12,7 @@
 #include "base/common/check.h"
 #include "base/runtime/event_loop_thread.h"
 #include "base/runtime/file_descriptor.h"
+#include "base/runtime/loop_usage.h"
 #include "support/wait_until.h"
 
 namespace shoal {
@@ -38,7 +39,7 @@ struct SocketPair {
   FileDescriptor remote;
 };
 
-class AsioEventLoopTest : public ::testing::Test {
+class EpollEventLoopTest : public ::testing::Test {
  protected:
   Callback record_event(char event) {
     return [this, event] { events_ += event; };
@@ -47,12 +48,12 @@ class AsioEventLoopTest : public ::testing::Test {
     return wait_until(loop_, [&] { return events_.size() >= expected.size(); }) && events_ == expected;
   }
 
-  AsioEventLoop loop_;
+  EpollEventLoop loop_;
   SocketPair sockets_;
   std::string events_;
 };
 
-TEST_F(AsioEventLoopTest, DeferRunsAfterReadyInputAndPostedCallbacks) {
+TEST_F(EpollEventLoopTest, DeferRunsAfterReadyInputAndPostedCallbacks) {
   const auto watch = loop_.watch_descriptor(sockets_.local.get(), [this] { sockets_.read_byte(events_); });
   loop_.defer(record_event('d'));
   loop_.post([this] { loop_.post(record_event('2')); });
@@ -61,7 +62,7 @@ TEST_F(AsioEventLoopTest, DeferRunsAfterReadyInputAndPostedCallbacks) {
   EXPECT_TRUE(wait_until_events("i12d")) << events_;
 }
 
-TEST_F(AsioEventLoopTest, NoPhaseStarvesAnother) {
+TEST_F(EpollEventLoopTest, NoPhaseStarvesAnother) {
   const std::function<void()> post_again = [&] { loop_.post(post_again); };
   const std::function<void()> defer_again = [&] { loop_.defer(defer_again); };
   const std::function<void()> start_timer_again = [&] { loop_.start_timer(0s, start_timer_again); };
@@ -75,7 +76,7 @@ TEST_F(AsioEventLoopTest, NoPhaseStarvesAnother) {
   EXPECT_TRUE(wait_until(loop_, [&] { return events_ == "d" && read_count > 100; }));
 }
 
-TEST_F(AsioEventLoopTest, TimersFireInOrderAndNeverEarly) {
+TEST_F(EpollEventLoopTest, TimersFireInOrderAndNeverEarly) {
   const MonotonicTime start_time = loop_.now();
   loop_.start_timer(Duration::max(), record_event('x'));
   loop_.start_timer(-1s, record_event('1'));
@@ -102,7 +103,7 @@ TEST(WakeupTimerTest, FiresForDeadlineThatPassesBeforeTheLoopBlocks) {
   EXPECT_EQ(finished.get_future().wait_for(20s), std::future_status::ready);
 }
 
-TEST_F(AsioEventLoopTest, TimerCanCancelAnotherExpiredTimer) {
+TEST_F(EpollEventLoopTest, TimerCanCancelAnotherExpiredTimer) {
   Timer second_timer(loop_);
   loop_.start_timer(0s, [&second_timer] { second_timer.cancel(); });
   second_timer.start(0s, record_event('x'));
@@ -110,7 +111,7 @@ TEST_F(AsioEventLoopTest, TimerCanCancelAnotherExpiredTimer) {
   EXPECT_TRUE(wait_until_events("1")) << events_;
 }
 
-TEST_F(AsioEventLoopTest, TimerOfAnInputCallbackRunsAfterTheDeferredOutput) {
+TEST_F(EpollEventLoopTest, TimerOfAnInputCallbackRunsAfterTheDeferredOutput) {
   const auto watch = loop_.watch_descriptor(sockets_.local.get(), [this] {
     sockets_.read_byte(events_);
     loop_.start_timer(0s, record_event('t'));
@@ -120,7 +121,7 @@ TEST_F(AsioEventLoopTest, TimerOfAnInputCallbackRunsAfterTheDeferredOutput) {
   EXPECT_TRUE(wait_until_events("idt")) << events_;
 }
 
-TEST_F(AsioEventLoopTest, WatchIsLevelTriggeredAndCanBeSuspended) {
+TEST_F(EpollEventLoopTest, WatchIsLevelTriggeredAndCanBeSuspended) {
   const auto watch = loop_.watch_descriptor(sockets_.local.get(), [this] { sockets_.read_byte(events_); });
   watch->set_read_enabled(false);
   sockets_.write_remote("abc");
@@ -131,7 +132,19 @@ TEST_F(AsioEventLoopTest, WatchIsLevelTriggeredAndCanBeSuspended) {
   EXPECT_TRUE(wait_until_events("wabc")) << events_;
 }
 
-TEST_F(AsioEventLoopTest, CallbackCanDestroyReadyWatches) {
+TEST_F(EpollEventLoopTest, SuspendedWatchIgnoresHangupUntilResumed) {
+  const auto watch = loop_.watch_descriptor(sockets_.local.get(), record_event('r'));
+  watch->set_read_enabled(false);
+  sockets_.remote = {};
+  const Duration start_cpu_time = sample_loop_usage(loop_).cpu_time;
+  loop_.run_until_complete(sleep_for(loop_, 200ms));
+  EXPECT_LT(sample_loop_usage(loop_).cpu_time - start_cpu_time, 50ms) << "the loop must block";
+  EXPECT_EQ(events_, "");
+  watch->set_read_enabled(true);
+  EXPECT_TRUE(wait_until(loop_, [&] { return !events_.empty(); }));
+}
+
+TEST_F(EpollEventLoopTest, CallbackCanDestroyReadyWatches) {
   const SocketPair other_sockets;
   std::vector<std::unique_ptr<DescriptorWatch>> watches;
   for (const SocketPair* sockets : {&std::as_const(sockets_), &other_sockets}) {
@@ -146,7 +159,7 @@ TEST_F(AsioEventLoopTest, CallbackCanDestroyReadyWatches) {
   EXPECT_EQ(events_, "1a") << "the descriptor must stay open";
 }
 
-TEST_F(AsioEventLoopTest, OtherThreadsCanPostAndStop) {
+TEST_F(EpollEventLoopTest, OtherThreadsCanPostAndStop) {
   constexpr int kPostCount = 10000;
   int run_count = 0;
   const std::jthread thread([&] {
@@ -159,7 +172,7 @@ TEST_F(AsioEventLoopTest, OtherThreadsCanPostAndStop) {
   EXPECT_EQ(run_count, kPostCount);
 }
 
-TEST_F(AsioEventLoopTest, TerminationHandlerRunsForEachSignal) {
+TEST_F(EpollEventLoopTest, TerminationHandlerRunsForEachSignal) {
   loop_.set_termination_handler(record_event('s'));
   std::raise(SIGTERM);
   EXPECT_TRUE(wait_until_events("s"));
@@ -167,10 +180,10 @@ TEST_F(AsioEventLoopTest, TerminationHandlerRunsForEachSignal) {
   EXPECT_TRUE(wait_until_events("ss"));
 }
 
-TEST(AsioEventLoopDestructionTest, DestroysCallbacksThatUseTheLoop) {
+TEST(EpollEventLoopDestructionTest, DestroysCallbacksThatUseTheLoop) {
   std::weak_ptr<Timer> weak_timer;
   {
-    AsioEventLoop loop;
+    EpollEventLoop loop;
     const auto timer = std::make_shared<Timer>(loop);
     weak_timer = timer;
     timer->start(1h, [] { FAIL(); });

@@ -26,11 +26,11 @@ class DescriptorWatch {
   virtual void wait_writable(Callback callback) = 0;
 };
 
-class AsioEventLoop final : public EventLoop {
+class EpollEventLoop final : public EventLoop {
  public:
   // Logs to spdlog's default logger if `logger` is null. Throws std::system_error without free descriptors.
-  explicit AsioEventLoop(std::shared_ptr<spdlog::logger> logger = nullptr);
-  ~AsioEventLoop() override;
+  explicit EpollEventLoop(std::shared_ptr<spdlog::logger> logger = nullptr);
+  ~EpollEventLoop() override;
 
   // Returns after stop(). May be called again. The calling thread is the loop's thread.
   void run();
@@ -76,7 +76,7 @@ class AsioEventLoop final : public EventLoop {
 };
 
 template <typename T>
-T AsioEventLoop::run_until_complete(Task<T> task) {
+T EpollEventLoop::run_until_complete(Task<T> task) {
   bool is_finished = false;
   std::optional<std::conditional_t<std::is_void_v<T>, bool, T>> value;
   const auto await_task = [&]() -> Task<> {
