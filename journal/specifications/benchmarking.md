@@ -10,8 +10,12 @@ The rules and limits of release 0.4.0, case by case. [The manual](../../docs/ben
 - With `--mixed-sizes`, 60% of the small files have 128 bytes to 4 KiB, 30% up to 32 KiB, 9% up to 256 KiB and 1% up to 4 MiB.
 - With `--zipf X`, the item of rank r has the weight 1/r^X.
 - `--depth` is at most 100. A task directory of `pipeline` adds one level.
-- `--resume` needs the same `--seed`, `--clients`, `--files`, `--directories`, `--zipf` and file sizes.
+- `--resume` needs the same `--seed`, `--clients`, `--files`, `--directories`, `--zipf` and file sizes. With `--shared-directory`, the seed comes from the record.
 - `--histograms` adds `latency_histogram` and `publish_latency_histogram` to each item of `series`, as pairs of an upper bound in ms and a count.
+- `--series FILE` appends a JSON line as each second ends: both histograms, the failures, the longest stall, and the cumulative count and milliseconds of each kind of call on mounts.
+- `--rate-factors 1,2,4` multiplies an open loop's rate by each factor for `--step-seconds`. The last factor stays.
+- `--operations N` starts no iteration once the clients together have started N timed operations.
+- `--assume-directories` skips the lookups of the directories before the timed phase. They must exist.
 - The first SIGINT or SIGTERM ends the timed phase, and the verification and the result follow as usual. A second signal exits at once.
 
 ## Many machines

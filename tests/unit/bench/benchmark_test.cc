@@ -19,6 +19,11 @@ using testing::HasSubstr;
 
 constexpr std::uint64_t kIterationCount = 12;
 
+std::uint64_t get_call_count(std::string_view call_name) {
+  const std::vector<CallTotal> totals = list_call_totals();
+  return std::ranges::find(totals, call_name, &CallTotal::name)->count;
+}
+
 class BenchmarkTest : public testing::Test {
  protected:
   BenchmarkTest() {
@@ -374,6 +379,71 @@ TEST_F(BenchmarkTest, TheDurationEndsAnIdleOpenLoop) {
   EXPECT_FALSE(report.total.has_failures());
   EXPECT_GE(report.duration, options.duration);
   EXPECT_EQ(report.total.sum_operations().latencies.get_sample_count(), 0);
+}
+
+TEST_F(BenchmarkTest, TheOperationLimitEndsTheTimedPhase) {
+  options.max_iteration_count = 1000;
+  options.max_operation_count = 20;
+  const std::uint64_t completed_count = run_workload("publish").total.sum_operations().completed_count;
+  EXPECT_GE(completed_count, options.max_operation_count);
+  EXPECT_LT(completed_count, options.max_operation_count + options.workload.client_count);
+}
+
+// The first step's rate gives no arrival, and the arrival that it has drawn must not delay the second step.
+TEST_F(BenchmarkTest, EachStepOfAnOpenLoopHasItsOwnRate) {
+  options.duration = 20s;
+  options.operations_per_second = 1e-6;
+  options.rate_factors = {1, 1e12};
+  options.step_seconds = 0.1;
+  const Report report = run_workload("publish");
+  EXPECT_EQ(report.total.sum_operations().completed_count, kIterationCount);
+  EXPECT_GE(report.duration, 100ms);
+}
+
+TEST_F(BenchmarkTest, TheSeriesFileCountsEveryPublishAndItsCalls) {
+  options.series_path = directory.get_path() / "series";
+  options.defer_verification = true;
+  const std::uint64_t initial_rename_count = get_call_count("rename");
+  run_workload("publish");
+  std::ifstream series(options.series_path);
+  std::uint64_t publish_count = 0;
+  std::uint64_t rename_count = 0;
+  for (std::string text; std::getline(series, text);) {
+    EXPECT_THAT(text, testing::StartsWith(R"({"time":)"));
+    const nlohmann::json line = nlohmann::json::parse(text);
+    for (const nlohmann::json& bucket : line.at("publish_latency_histogram"))
+      publish_count += bucket.at(1).get<std::uint64_t>();
+    rename_count = line.at("calls").at("rename").at(0);
+  }
+  EXPECT_EQ(publish_count, kIterationCount);
+  EXPECT_EQ(rename_count - initial_rename_count, kIterationCount);
+}
+
+TEST_F(BenchmarkTest, AnUnwritableSeriesFileFailsBeforeTheRun) {
+  options.series_path = directory.get_path() / "missing" / "series";
+  EXPECT_FALSE(run_benchmark(MountTarget({root_path}), *find_workload_definition("publish"), options));
+  EXPECT_TRUE(std::filesystem::is_empty(root_path));
+}
+
+TEST_F(BenchmarkTest, AssumedDirectoriesAreNotLookedUp) {
+  options.defer_verification = true;
+  run_workload("publish");
+  options.resume = options.assume_directories = true;
+  const std::uint64_t initial_stat_count = get_call_count("stat");
+  EXPECT_FALSE(run_workload("publish").total.has_failures());
+  EXPECT_EQ(get_call_count("stat"), initial_stat_count);
+  options.defer_verification = false;
+  EXPECT_EQ(verify_record()->total.verified_file_count, 2 * kIterationCount);
+}
+
+TEST_F(BenchmarkTest, AResumedRunInASharedDirectoryTakesTheSeedOfItsRecord) {
+  options.workload.shared_directory_name = "shared";
+  run_workload("publish");
+  options.resume = true;
+  ++options.workload.seed;
+  const Report report = run_workload("publish");
+  EXPECT_FALSE(report.total.has_failures());
+  EXPECT_EQ(report.total.verified_file_count, 2 * kIterationCount);
 }
 
 TEST_F(BenchmarkTest, JsonHasTheDocumentedFields) {
