@@ -126,6 +126,7 @@ int TlsSession::find_ticket(SSL* ssl, const unsigned char* identity, std::size_t
 Result<bool> TlsSession::advance_handshake(std::string_view& input, std::string& output) {
   input_ = &input;
   output_ = &output;
+  ERR_clear_error();
   errno = 0;  // The verification of the peer's certificate examines it.
   const int result = SSL_do_handshake(ssl_.get());
   if (result != 1) {
@@ -147,6 +148,7 @@ Result<std::string_view> TlsSession::decrypt_record(std::string_view& input,
   input_ = &input;
   output_ = nullptr;
   std::size_t size = 0;
+  ERR_clear_error();
   const int result = SSL_read_ex(ssl_.get(), buffer.data(), buffer.size(), &size);
   if (result != 1) SHOAL_TRY(check_failure(result));
   return std::string_view(buffer.data(), size);
@@ -167,6 +169,7 @@ Status TlsSession::encrypt(std::string_view plaintext, std::string& output) {
   return {};
 }
 
+// SSL_get_error reports any error in this thread's queue, so the queue must be empty before the call.
 Status TlsSession::check_failure(int result) const {
   if (SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ) return {};
   if (const long verify_result = SSL_get_verify_result(ssl_.get());

@@ -1,5 +1,7 @@
 #include "rpc/tls_session.h"
 
+#include <openssl/err.h>
+
 #include <array>
 
 #include "support/result_matchers.h"
@@ -61,6 +63,16 @@ TEST_F(TlsSessionTest, DetectsModifiedCiphertext) {
   ASSERT_THAT(client.encrypt("plaintext", ciphertext), IsOk());
   ciphertext[8] ^= 1;
   EXPECT_THAT(decrypt_all(server_, ciphertext), IsError(ErrorCode::kUnavailable, "bad record mac"));
+}
+
+TEST_F(TlsSessionTest, IgnoresAnEarlierErrorOfItsThread) {
+  TlsSession client(client_context_, TlsSide::kConnecting);
+  ERR_raise(ERR_LIB_SSL, SSL_R_SSLV3_ALERT_BAD_CERTIFICATE);
+  ASSERT_THAT(run_handshake(client, server_), IsOk());
+  std::string ciphertext;
+  ASSERT_THAT(client.encrypt("plaintext", ciphertext), IsOk());
+  ERR_raise(ERR_LIB_SSL, SSL_R_SSLV3_ALERT_BAD_CERTIFICATE);
+  EXPECT_THAT(decrypt_all(server_, ciphertext), IsOk());
 }
 
 TEST_F(TlsSessionTest, RejectsAClientWithoutACertificate) {
