@@ -4,13 +4,6 @@
 readonly JOB_MOUNT_COUNT=8 JOB_OPTIONS=(--clients 128 --depth 5)
 readonly TREE_FILES_PER_DIRECTORY=1000
 
-# Prints the user and system time of all mounts' daemons.
-get_total_mount_cpu_seconds() {
-  local pid
-  for pid in "${mount_pids[@]}"; do cat "/proc/$pid/stat"; done |
-    awk -v tick_rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { print ticks / tick_rate }'
-}
-
 # The main job through mounts in a closed loop. After a quarter of the run, servers are added and a leader is killed.
 measure_job() {
   replace_cluster
@@ -36,9 +29,9 @@ measure_deep() {
   local workload initial_cpu_seconds cpu_seconds short_seconds=$(((parameters[seconds] + 1) / 2))
   replace_cluster
   for workload in publish pipeline; do
-    initial_cpu_seconds=$(get_total_mount_cpu_seconds)
+    initial_cpu_seconds=$(get_cpu_seconds "${mount_pids[@]}")
     run_before_remount "$workload" --clients 1 --depth 5 --duration "$short_seconds"
-    cpu_seconds="($(get_total_mount_cpu_seconds) - $initial_cpu_seconds)"
+    cpu_seconds="($(get_cpu_seconds "${mount_pids[@]}") - $initial_cpu_seconds)"
     print_result "deep 1-thread $workload/s" .operations_per_second
     print_result "$workload mount CPU us" "$cpu_seconds * 1e6 / .operation_count"
     print_result "$workload mount cores" "$cpu_seconds / .duration_seconds"

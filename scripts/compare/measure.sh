@@ -44,6 +44,13 @@ start_daemon() {
   daemon_pids+=($!)
 }
 
+# Prints the total user and system time of the processes "$@".
+get_cpu_seconds() {
+  local pid
+  for pid in "$@"; do cat "/proc/$pid/stat"; done |
+    awk -v tick_rate="$(getconf CLK_TCK)" '{ ticks += $14 + $15 } END { print ticks / tick_rate }'
+}
+
 # Usage: has_output PATTERN COMMAND...
 has_output() {
   [[ $("${@:2}" 2>&1) =~ $1 ]]

@@ -29,11 +29,6 @@ prepare_programs() {
   sleep "${parameters[seconds]}"
 }
 
-# Prints the user and system time of the newest mount's daemon.
-get_mount_cpu_seconds() {
-  awk -v tick_rate="$(getconf CLK_TCK)" '{ print ($14 + $15) / tick_rate }' "/proc/${mount_pids[-1]}/stat"
-}
-
 # Prints a JSON object with the requests of each source since initial.counts, and logs them by operation.
 summarize_requests() {
   list_request_counts | awk 'FILENAME != "-" { counts[$1, $2] = $3; next } ($3 -= counts[$1, $2]) > 0' initial.counts - |
@@ -50,11 +45,11 @@ time_program() {
   add_mounts 2 # The first wrote the inputs, and checks the result. The second has empty caches.
   print_step "Running $1"
   list_request_counts >initial.counts
-  cpu_seconds=$(get_mount_cpu_seconds)
+  cpu_seconds=$(get_cpu_seconds "${mount_pids[-1]}")
   start_time=$EPOCHREALTIME
   run_program_step run "$1" >program.output </dev/null || error_count=1
   end_time=$EPOCHREALTIME
-  cpu_seconds="$(get_mount_cpu_seconds) - $cpu_seconds"
+  cpu_seconds="$(get_cpu_seconds "${mount_pids[-1]}") - $cpu_seconds"
   requests=$(summarize_requests)
 
   remove_mounts 1
@@ -71,7 +66,7 @@ measure_programs() {
   IFS=, read -ra programs <<<"${parameters[programs]}"
   remove_mounts
   # shellcheck disable=SC2034 # run_mount_daemon reads it.
-  local is_running_programs=1
+  local has_mount_metrics=1
   add_mounts 1
   prepare_programs "${programs[@]}"
   for program in "${programs[@]}"; do time_program "$program"; done

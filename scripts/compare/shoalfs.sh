@@ -4,6 +4,8 @@
 
 # shellcheck source=scripts/compare/deep-paths.sh
 source "$REPOSITORY_ROOT/scripts/compare/deep-paths.sh"
+# shellcheck source=scripts/compare/costs.sh
+source "$REPOSITORY_ROOT/scripts/compare/costs.sh"
 
 readonly SESSION_COUNT=1000 ADDED_SERVER_COUNT=3
 readonly FIRST_METRICS_PORT=9100 # Of mount-0, in the network namespace.
@@ -20,15 +22,24 @@ start_system() {
 run_mount_daemon() {
   local options=()
   [[ ${parameters[write_behind]} == 0 ]] || options+=(-o write_behind)
-  [[ ! -v is_running_programs ]] || options+=(--allow-other --metrics-address "127.0.0.1:$((FIRST_METRICS_PORT + ${1##*-}))")
+  [[ ! -v has_mount_metrics ]] || options+=(--allow-other --metrics-address "127.0.0.1:$((FIRST_METRICS_PORT + ${1##*-}))")
   [[ ${parameters[directory_cache]} == 0 || $system != shoalfs ]] || options+=(-o directory_cache)
   exec "$SHOAL" mount --config cluster/client.toml --foreground "${options[@]}" "$1"
 }
 
-list_request_counts() {
-  curl --silent --show-error --noproxy '*' "http://127.0.0.1:$((FIRST_METRICS_PORT + ${mount_points[-1]##*-}))/metrics" |
+# Usage: list_kernel_request_counts MOUNT_POINT
+list_kernel_request_counts() {
+  curl --silent --show-error --noproxy '*' "http://127.0.0.1:$((FIRST_METRICS_PORT + ${1##*-}))/metrics" |
     sed -nE 's/^shoal_mount_request_duration_seconds_count\{.*operation="([^"]*)".*\}/kernel \1/p'
+}
+
+list_server_request_counts() {
   query_counters '.request_counts | to_entries[] | "server \(.key) \(.value)"'
+}
+
+list_request_counts() {
+  list_kernel_request_counts "${mount_points[-1]}"
+  list_server_request_counts
 }
 
 run_on_sessions() {

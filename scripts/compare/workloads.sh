@@ -109,6 +109,25 @@ measure_stream() {
   print_result 'stream read MiB/s' '.bytes_per_second / 1048576'
 }
 
+# Usage: time_dd BLOCK_SIZE SIZE_MIB. The time includes an fsync. Another mount checks the content.
+time_dd() {
+  local start_time end_time wrong_answer_count=0
+  head --bytes "$2MiB" /dev/urandom >dd.input
+  sync --file-system .
+  start_time=$EPOCHREALTIME
+  dd if=dd.input of="${mount_points[0]}/dd-$1" bs="$1" conv=fsync status=none
+  end_time=$EPOCHREALTIME
+  cmp dd.input "${mount_points[1]}/dd-$1" >&2 || wrong_answer_count=1
+  failure_count=$((failure_count + wrong_answer_count))
+  calculate "{seconds: ($end_time - $start_time), wrong_answer_count: $wrong_answer_count}" >result.json
+  print_result "dd bs=$1 MB/s" "$2 * 1.048576 / .seconds"
+}
+
+measure_dd() {
+  time_dd 8KiB $((parameters[stream_mib] / 16 + 1))
+  time_dd 1MiB "${parameters[stream_mib]}"
+}
+
 measure_wide() {
   add_mounts "$WIDE_MOUNT_COUNT"
   local workload
@@ -124,5 +143,6 @@ measure_patterns() { :; }
 measure_library() { :; }
 measure_growth() { :; }
 measure_job() { :; }
+measure_costs() { :; }
 measure_deep() { :; }
 measure_trees() { :; }
