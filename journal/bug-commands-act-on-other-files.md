@@ -12,3 +12,7 @@ Found by a model that tested the operator's tools independently.
 The same model saw a volume that was 56% full, mostly of index, become full by the upgrade. The changelog now says so.
 
 A model that tested these fixes independently found that `shoal cp FILE NAME/` dropped the slash too. It now refuses, with the same test.
+
+**`..` as text.** `shoal snapshot remove /missing/.. NAME` removed a snapshot of `/`. The project and snapshot commands, `locate` and `fsck --accept` normalized their path as text, which is also wrong after a symbolic link.
+Their one check of a path now refuses `..`. Resolving it was rejected: these commands follow no symbolic link, so `/link/..` would still differ from the kernel's result.
+The tree commands walk a path as the kernel does, and a mount looks up each name of `project=`, so both were right. `parent-component-selects-other-path` runs all of them.

@@ -217,7 +217,7 @@ TEST_F(AdministrationTest, LocatesTheServersOfAFile) {
   for (const nlohmann::json& part : location.at("later_chunks"))
     chunk_count += part.at("chunk_count").get<int>();
   EXPECT_EQ(chunk_count, 3);
-  EXPECT_EQ(cluster.query_admin({"locate", "small/"}).at("wide_directory"), false);
+  EXPECT_EQ(cluster.query_admin({"locate", "/small/"}).at("wide_directory"), false);
   EXPECT_THAT(cluster.run_admin({"locate", cluster.get_path()}), FailsWith(1, "omit the mount point"));
   EXPECT_THAT(cluster.run_admin({"locate", "/small/absent"}), FailsWith(1, "\"absent\""));
   EXPECT_THAT(cluster.run_admin({"locate", "/small/small-1/child"}), FailsWith(1, "ot a directory"));

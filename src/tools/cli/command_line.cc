@@ -61,6 +61,11 @@ std::string get_examples(const CLI::App& command) {
 
 std::string check_volume_path(const std::string& path) {
   if (path.empty()) return "the path is empty";
+  if ((path + '/').find("/../") != std::string::npos) {
+    return fmt::format(
+        R"("{}" has a ".." component: expected a path from the root of the volume without one)",
+        escape_name(path));
+  }
   if (path.starts_with('/')) return "";
   return fmt::format(
       "\"{}\" is relative: expected a path that starts with / at the root of the volume, without the mount "

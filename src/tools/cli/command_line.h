@@ -44,6 +44,7 @@ std::string get_examples(const CLI::App& command);
 void normalize_integer_options(CLI::App& command);
 
 // For CLI::Option::check. Refuses a relative `path`, which the caller may mean from the working directory.
+// Also refuses "..", whose removal as text would change the target after a missing name or a symbolic link.
 std::string check_volume_path(const std::string& path);
 
 // An error of `parse` is a usage error. `value` is a T, or an optional one.

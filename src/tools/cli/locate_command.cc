@@ -80,7 +80,8 @@ void add_locate_command(CLI::App& parent) {
   add_admin_command(parent, "locate", "Name the servers that hold a file",
                     {"shoal locate --config admin.toml /runs/42/reads.bam"},
                     [path](const AdminContext& context) { return show_location(context, *path); })
-      .add_option("PATH", *path, "Path from the root of the volume, without the mount point")
+      .add_option("PATH", *path, "Starts with / at the root of the volume, without the mount point")
+      ->check(check_volume_path)
       ->required();
 }
 
