@@ -16,5 +16,16 @@ Its cost is that an edit of one of those headers rebuilds the whole module.
 `protoc` now writes to a staging directory, and only changed outputs are copied. That gives each `.proto` file exact dependents without parsing its imports.
 Nearly every module still depends on `namespace.proto` and `set_service.proto`.
 
-ccache gives no hits between two checkouts, even with `base_dir` and without `hash_dir`: CMake's wrapper of a precompiled header has absolute paths.
-It helps when switching commits in one checkout.
+## Sharing objects between checkouts
+
+With several checkouts on one machine, ccache hit 1.4% of 9,446 times. A build of all targets takes 58 core-minutes.
+
+| Option | Result |
+|---|---|
+| `base_dir`, without `hash_dir` | No hits. CMake's wrapper of a precompiled header includes the project's headers by absolute path |
+| Bind-mount each checkout at one path, in a private mount namespace | 836 of 836 hits, and `shoal` in 22 s on 4 cores. It needs root or user namespaces, and CTest's files and the tests' macros then name a path that exists only in that namespace |
+| `base_dir`, `PWD=/proc/self/cwd`, and the precompiled headers named in angle brackets | No hits. The wrong guess was that ccache passes the shortened paths to the compiler. In depend mode it runs the original command, so a precompiled header still had 181 absolute paths. It also hashes the argument of `-Xclang -include` unchanged |
+| The same, but `cmake/compile.sh` makes the arguments relative (chosen) | A new checkout builds all targets in 39 s on a loaded machine, without privileges |
+
+Clang stores absolute paths in a precompiled header, and takes their prefix from `PWD` if that names the working directory. `/proc/self/cwd` does in every checkout.
+The three test sources whose macros hold run-time paths are still compiled in each checkout.

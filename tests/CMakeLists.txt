@@ -2,6 +2,9 @@ find_package(GTest REQUIRED GLOBAL)
 find_package(rapidcheck REQUIRED)
 include(GoogleTest)
 
+# The property PROCESSORS counts half cores (run_tests in scripts/lib/common.sh).
+# `scripts/test.sh --quick` leaves out the tests whose label ends in "slow".
+
 # The simulated event loop, disk, index and network.
 file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cc)
 add_library(shoal_simulator STATIC ${simulator_sources})

@@ -69,9 +69,9 @@ build_targets() {
   } 9>"$BUILD_DIRECTORY/build.lock"
 }
 
-# Usage: run_tests DIRECTORY TIMEOUT_SECONDS CTEST_OPTION...
+# Usage: run_tests DIRECTORY TIMEOUT_SECONDS CTEST_OPTION... Most tests sleep, so a core has two of CTest's slots.
 run_tests() {
-  ctest --test-dir "$1" --timeout "$2" --parallel "$(get_job_count)" --no-tests=error --output-on-failure \
+  ctest --test-dir "$1" --timeout "$2" --parallel $((2 * $(get_job_count))) --no-tests=error --output-on-failure \
     --progress "${@:3}"
 }
 

@@ -163,6 +163,7 @@ int run_command(int argument_count, char** arguments) {
   std::string rule_name;
   std::optional<std::string> expected_failure;
   bool is_verbose = false;
+  std::pair<std::size_t, std::size_t> shard{0, 1};
 
   CLI::App app("Runs whole ShoalFS clusters in a deterministic simulator.");
   app.footer("Examples:\n  shoal_simulate --seeds 1..1000 --jobs 8\n  shoal_simulate --seed 42 --verbose");
@@ -172,6 +173,7 @@ int run_command(int argument_count, char** arguments) {
       ->required();
   app.add_option("--scenario", scenario_name)->check(CLI::IsMember(scenarios))->capture_default_str();
   app.add_option("--jobs", options.job_count, "Seeds that run at once")->check(CLI::Range(1, 1024));
+  app.add_option("--shard", shard, "INDEX COUNT: only the scenarios whose position modulo COUNT is INDEX");
   app.add_flag("--verbose", is_verbose, "Print the logs of all processes, the faults and the operations");
   app.add_option("--disable-rule", rule_name, "Run without one safety rule")->check(CLI::IsMember(rules));
   app.add_flag("--check-determinism", options.checks_determinism,
@@ -181,13 +183,22 @@ int run_command(int argument_count, char** arguments) {
                  "and passes with the rule of --disable-rule, if any");
   CLI11_PARSE(app, argument_count, arguments);
 
+  const std::vector<Scenario>& selected_scenarios = scenarios.at(scenario_name);
+  const auto [shard_index, shard_count] = shard;
+  if (shard_index >= std::min(shard_count, selected_scenarios.size())) {
+    return app.exit(
+        CLI::ValidationError("--shard", fmt::format("INDEX={} must be below COUNT={} and scenario_count={}",
+                                                    shard_index, shard_count, selected_scenarios.size())));
+  }
   if (!rule_name.empty()) disabled_safety_rule = rules.at(rule_name);
   if (is_verbose) options.log_level = spdlog::level::debug;
   if (expected_failure) options.expected_failure.emplace(*expected_failure);
   bool has_passed = true;
-  for (const Scenario& scenario : scenarios.at(scenario_name))
+  for (std::size_t index = shard_index; index < selected_scenarios.size(); index += shard_count) {
+    const Scenario& scenario = selected_scenarios[index];
     has_passed &=
         expected_failure ? check_expected_failure(scenario, options) : run_seeds(scenario, options).empty();
+  }
   return has_passed ? EXIT_SUCCESS : EXIT_FAILURE;
 }
 
