@@ -15,7 +15,7 @@ readonly ALL_PROGRAMS
 export PROGRAM_INPUT_DIRECTORY=$BUILD_DIRECTORY/program-inputs
 readonly DEFAULT_PARAMETERS=(
   "groups=files,publish,serial,pipeline,stream,wide,patterns,library,growth" seconds=3 stream_mib=2048 drop_caches=1
-  tree_directories=400 directory_cache=0 write_behind=0 "programs=$ALL_PROGRAMS")
+  tree_directories=400 write_behind=0 "programs=$ALL_PROGRAMS")
 
 exit_with_usage() {
   cat >&2 <<USAGE
@@ -24,7 +24,7 @@ usage: scripts/compare.sh [SYSTEM]... [PARAMETER=VALUE]...
 Default systems: ${DEFAULT_SYSTEMS[*]}
 Other systems: ${OPTIONAL_SYSTEMS[*]}
 Defaults: ${DEFAULT_PARAMETERS[*]}
-The parameter "programs" applies to groups=programs. directory_cache=1 and write_behind=1 pass those mount options to shoalfs.
+The parameter "programs" applies to groups=programs. write_behind=1 passes that mount option to shoalfs.
 USAGE
   exit 2
 }
@@ -102,7 +102,7 @@ groups=() # Those that an argument names.
 parameter_arguments=("${DEFAULT_PARAMETERS[@]}")
 for argument in "$@"; do
   [[ $argument != groups=* ]] || IFS=, read -ra groups <<<"${argument#*=}"
-  if [[ $argument =~ ^(groups=[a-z,]+|(seconds|stream_mib|tree_directories)=[1-9][0-9]{0,5}|(drop_caches|directory_cache|write_behind)=[01])$ ]]; then
+  if [[ $argument =~ ^(groups=[a-z,]+|(seconds|stream_mib|tree_directories)=[1-9][0-9]{0,5}|(drop_caches|write_behind)=[01])$ ]]; then
     parameter_arguments+=("$argument")
   elif [[ $argument == programs=* ]] && is_program_list "${argument#*=}"; then
     parameter_arguments+=("$argument")

@@ -203,16 +203,18 @@ File content has [its own rules](../../docs/page-cache.md).
 | Kernel requests for a directory in a path | Its owner | Another user |
 |---|--:|--:|
 | Seldom used | 2 | 3 |
-| Frequently used | 1 | 2 |
-| Frequently used, with `directory_cache` | 0 | 0 |
+| Leased | 0 | 0 |
+| The root, leased | 0 | 1 |
 
-From Linux 6.6, a leased directory that 16 walks have passed within 0.4 s gets an entry timeout of up to 0.4 s. Directories of one path add up their walks.
-The kernel checks the parent's permissions before it
-uses that entry. The mount answers the check only after it has verified the entry's lease or ended its timeout, so a name is never stale, even on a frozen mount.
+1. Only a directory's GETATTR reply has an attribute timeout. This *grant* needs leases on all its attributes and on each name of its path. An ACL is cached only during a grant.
+2. `FUSE_NOTIFY_INVAL_INODE` ends a grant before the recall of one of those leases is acknowledged, before an own change, and before the first of them expires. The [guard](../../docs/caching.md#directories-in-the-kernel) sends it for a mount that stops.
+3. From Linux 6.6, a LOOKUP that revalidates a directory gets an entry timeout of up to 0.4 s under leases on its name and permissions, and of 30 ms in a parent that this mount is changing.
+   The timeout counts as unlimited until the caller's next request, its sleep or 10 ms of its CPU time prove that it has started. The parent's grant ends with those leases.
+4. The kernel checks the parent's permissions before it uses an entry. The mount answers that check only after each cached entry has been leased, fetched or expired.
 
-No entry is cached under root squash, while the mount [moves a directory](posix.md#moved-directories), or in a directory that a caller outside the mount's pid
-namespace has used. The mount process must be able to search the path. A directory has at most 64 cached entries, and gets no new one for 5 s after the mount
-has renamed a subdirectory.
+Nothing is cached under root squash, or while the mount [moves a directory](posix.md#moved-directories). No entry is cached in a directory that a caller outside the mount's pid
+namespace has used. A mount has at most 253 grants. A directory has at most 512 cached entries, and gets no new one for 5 s after the mount has renamed or removed a subdirectory.
+In its first second, a directory's entry is not cached if other clients are changing the parent, and only after 16 walks if this mount is.
 
 ### Renames that race
 

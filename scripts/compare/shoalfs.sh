@@ -23,7 +23,6 @@ run_mount_daemon() {
   local options=()
   [[ ${parameters[write_behind]} == 0 ]] || options+=(-o write_behind)
   [[ ! -v has_mount_metrics ]] || options+=(--allow-other --metrics-address "127.0.0.1:$((FIRST_METRICS_PORT + ${1##*-}))")
-  [[ ${parameters[directory_cache]} == 0 || $system != shoalfs ]] || options+=(-o directory_cache)
   exec "$SHOAL" mount --config cluster/client.toml --foreground "${options[@]}" "$1"
 }
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/runtime/epoll_event_loop.h"
+#include "base/runtime/machine_load.h"
 #include "mount/file_system.h"
 #include "mount/kernel/libfuse.h"
 #include "mount/kernel/reply_queue.h"
@@ -67,6 +68,8 @@ class KernelSession {
   Status mount_preferred_type(const MountOptions& options);
   void read_requests();
   void handle_request();
+  // Call it when no request is queued.
+  void poll_for_lone_caller();
   ssize_t write_reply(std::span<iovec> parts);
 
   EpollEventLoop& loop_;
@@ -85,6 +88,12 @@ class KernelSession {
   std::optional<ReplyQueue> reply_queue_;
   ThreadInspector thread_inspector_;
   Timer batch_timer_{loop_};
+  pid_t last_thread_id_ = 0;
+  std::uint32_t lone_request_count_ = 0;  // The latest synchronous requests, which that thread has sent.
+  std::uint64_t last_reply_id_ = 0;
+  MonotonicTime poll_deadline_;
+  MachineLoad machine_load_;
+  Timer poll_timer_{loop_};
   absl::flat_hash_map<std::uint64_t, PendingRequest> pending_requests_;
   // Flags that libfuse 3.14 cannot negotiate. They are added to the next reply, which is the one to INIT.
   std::uint64_t extra_init_flags_ = 0;

@@ -1,16 +1,13 @@
 """The new owner of a directory whose dentry is cached must be able to change its mode once a remote chown has returned.
 
-The kernel checks the owner without a GETATTR of that directory. With --attributes, the mount has the option
-directory_cache. With --control, no walk precedes the chown.
+The kernel checks the owner without a GETATTR of that directory. With --control, no walk precedes the chown.
 """
-# Properties: seconds=10 variant=attributes
+# Properties: seconds=10
 import os
-import sys
 import time
 
 from harness import IS_CONTROL, LocalCluster, run_test
 
-MOUNT_OPTIONS = "allow_other,directory_cache" if "--attributes" in sys.argv else "allow_other"
 ROUND_COUNT = 10
 WALK_SECONDS = 0.5
 NEW_UID = 1234
@@ -18,7 +15,7 @@ NEW_UID = 1234
 
 def check_new_owner():
     cluster = LocalCluster(3)
-    remote, local = cluster.mount_volume(), cluster.mount_volume(options=MOUNT_OPTIONS)
+    remote, local = cluster.mount_volume(), cluster.mount_volume(options="allow_other")
     names = [str(index) for index in range(ROUND_COUNT)]
     for name in names:
         os.makedirs(f"{remote}/parent/{name}")

@@ -1,0 +1,89 @@
+# The kernel answers path walks by default
+
+## Problem
+
+In 0.5.0 every directory of every path cost a GETATTR, and often a LOOKUP and a GETXATTR. Everyday programs ran at 0.34 of MooseFS's speed, and at full size callers spent 63% of their time
+in 72 such requests for each publish. [Attribute timeouts](kernel-directory-cache.md) were an option, because nothing ended them on a frozen mount: the kernel starts a timeout
+when the caller resumes, and a cached ACL has none.
+
+Figures are from an idle 32-core virtual machine with Linux 6.18, unless they say otherwise. "The mix" is `shoal bench mixed --depth 5 --clients 128` on 8 mounts and 12 servers.
+
+## The limit
+
+A FUSE daemon that keeps the tree in memory, under the mix:
+
+| | Requests for a publish | Daemon µs | Publishes/s |
+|---|--:|--:|--:|
+| No timeouts | 60.7 | 974 | 8,210 |
+| The rule below | 21.1 | 328 | 23,900 |
+| All timeouts, CREATE, no FLUSH | 11.8 | 186 | 39,300 |
+| The rule, 4 threads; `io_uring` with one thread; with one for each CPU | 21.1 | 359; 334; 195 | 37,900; 23,800; 66,600 |
+| The rule, and each change takes 0.5 ms; 1.5 ms | 21.1 | | 14,000; 7,500 |
+
+The busiest directory has 29% of the publishes, and its lock is held for two commits. So commits, not walks, limit the main job next.
+
+## Decision
+
+The [specification](specifications/caching.md#names-and-attributes-in-the-kernel) has the rule. It rests on these properties of the kernel:
+
+- `FUSE_NOTIFY_INVAL_INODE` takes no inode lock, drops the ACLs and raises `attr_version`. The kernel then discards the reply to each earlier GETATTR, however late its caller resumes.
+  That is false for a LOOKUP, whose inode may not exist yet, so only a GETATTR gets an attribute timeout.
+- A thread stops only on its return to user space. One that waits inside `io_submit` therefore executes the rest of its list, the notifications, before `SIGSTOP` or a freezer takes effect.
+
+| Stale answers of a prototype, Linux 7.3 | Without the guard | With it |
+|---|--:|--:|
+| Mount and watchdog under `SIGSTOP`, or freezer v1 or v2: the ACL; the mode after a stalled caller | 12 of 12; 12 of 12 | 0; 0 |
+| Both event loops held without a signal | 4 of 4; 4 of 4 | 0; 0 |
+| `SIGSTOP` on Linux 6.12 and 6.18 | 12 of 12 | 0 |
+
+Rejected on paper: `FUSE_NOTIFY_INC_EPOCH` detaches mounts. A longer wait at the server cannot bound a late start. Checks in the mount miss FIFOs and capabilities.
+Validation at a call's last request misses `stat`, `access` and `chdir` of directories.
+
+## Options, with the prototype's figures
+
+Rows marked ! give wrong answers, and are upper bounds.
+
+| The mix | Requests | Mounts' µs | Publishes/s |
+|---|--:|--:|--:|
+| 0.5.0 | 46.5 | 2,735 | 3,596 |
+| 0.5.0 with 16 mounts | 47.5 | 2,678 | 4,422 |
+| ! No reads of `/proc` | 44.8 | 2,388 | 3,885 |
+| Entry timeouts alone | 44.0 | 2,541 | 3,815 |
+| The former option `directory_cache` | 31.6 | 2,251 | 3,814 |
+| **The rule** | **23.1** | **1,767** | **4,350** |
+| The rule with 16 mounts | 23.7 | 1,891 | 5,029 |
+| ! With the attributes of busy and wide directories | 18.1 | 1,343 | 4,541 |
+| ! With the entries and attributes of files | 20.5 | 1,646 | 4,514 |
+| ! With no `/proc` | 23.3 | 1,451 | 4,369 |
+| ! With CREATE, and no FLUSH | 21.1 | 1,710 | 4,305 |
+| ! With those four | 13.4 | 1,062 | 4,450 |
+
+| Seconds; kernel requests | 0.5.0 | The rule |
+|---|--:|--:|
+| `ls -lR` of 3,450 entries | 6.85; 61,600 | 1.92; 16,000 |
+| 8 imports of NumPy and pandas | 6.57; 317,000 | 2.76; 64,000 |
+| `git status` | 1.01; 16,400 | 0.40; 5,600 |
+
+| `ls -lR`, seconds | Daemon in memory | The rule |
+|---|--:|--:|
+| The loop sleeps | 1.00 | 1.75 to 1.95 |
+| **It polls for 50 µs** | 0.34 | 1.28 to 1.50 |
+| It moves to the caller's CPU under `SCHED_IDLE`, which can starve recalls | 0.27 | 1.13 |
+| `io_uring`, a thread for each CPU. The kernel has it off by default | 0.21 | |
+
+The mount polls only after an immediate reply, when its last 8 requests came from one thread and a core is spare. So a loaded mount pays nothing.
+
+## What was wrong in the prototype
+
+| Guess | Finding | Now |
+|---|---|---|
+| `SIGKILL`, too, interrupts only the guard's read | On Linux 7.3 it ends the list. A test with a pipe got 3 of 3 writes after `SIGSTOP`, and none after `SIGKILL` | The watchdog invalidates the grants of a killed mount |
+| A caller soon proves that its entry timeout has started | One that computes after `mkdir` gave `EEXIST` never does, and one that waits for the parent's lock looks like one in reclaim. A change of the entry then blocked the parent for good | Only a revalidation gets a timeout. The kernel applies that without a sleep, so any sleep is a proof, and so are 10 ms of CPU time |
+| An entry without a lease must expire | The notification needs the parent's lock. Its holder waited for the timeout, which raised the main job's longest stall from 0.3 to 0.4 s | After 0.5 ms the mount also fetches the entry. Only a changed one is waited for |
+| A young directory's entry is worth caching | `mkdir`, one file and `rename` left an entry in the busy destination, for which each walk there waited | It needs 16 walks, and a rename or `rmdir` queues its notification at once |
+| A short lease covers an entry until its recall | The server does keep it after its holder's own change, but sends no recall for that change | An own rename or `rmdir` ends the entry's lease |
+| A guard can have 512 slots | `fs.aio-max-nr` then admits 127 mounts | 16 events, which grow to 64 and 256 |
+| The flag alone proves that the guard covers a reply | The process can stop between the check of the lease and the read of the flag | The clock is read after the flag |
+
+A mount that cannot see all callers could mark each granted directory as a possible mount point. That is exact, but every remote rename would then take the slow path in every container,
+and a racing lookup would get `EINTR`. So such a mount grants nothing for its root, and nothing at all once it has seen such a caller.
