@@ -11,6 +11,7 @@
 
 #include <array>
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <random>
 #include <system_error>
@@ -174,14 +175,18 @@ class EpollEventLoop::Implementation {
 
   // Wakes the loop under the lock, since the callback may lead to the loop's destruction.
   void post_from_other_thread(Callback callback) {
+    std::list<Callback> node;
+    node.push_back(std::move(callback));
     const std::scoped_lock lock(mutex_);
-    foreign_callbacks_.push_back(std::move(callback));
+    foreign_callbacks_.splice(foreign_callbacks_.end(), node);
     if (foreign_callbacks_.size() == 1) wake();
   }
 
   void set_termination_handler(Callback callback) {
     on_termination_ = std::move(callback);
-    if (!signals_) signals_.emplace(wakeup_event_.get());
+    if (signals_) return;
+    signals_.emplace();
+    add_to_epoll_set(epoll_.get(), TerminationSignals::get_descriptor(), EPOLLIN | EPOLLET, &signals_);
   }
 
   // The destructor of a callback may schedule or cancel others.
@@ -225,6 +230,9 @@ class EpollEventLoop::Implementation {
       void* const source = events_[index].data.ptr;
       if (source == &wakeup_event_) {
         take_foreign_callbacks();
+      } else if (signals_ && source == &signals_) {
+        for (unsigned remaining = signals_->take_count(); remaining > 0; --remaining)
+          posted.push([this] { on_termination_(); });
       } else if (source == &wakeup_timer_) {
         wakeup_time_ = MonotonicTime::max();
       } else {
@@ -238,11 +246,12 @@ class EpollEventLoop::Implementation {
   }
 
   void take_foreign_callbacks() {
-    for (int count = signals_ ? TerminationSignals::take_count() : 0; count > 0; --count)
-      posted.push([this] { on_termination_(); });
-    const std::scoped_lock lock(mutex_);
-    for (Callback& callback : foreign_callbacks_) posted.push(std::move(callback));
-    foreign_callbacks_.clear();
+    std::list<Callback> callbacks;
+    {
+      const std::scoped_lock lock(mutex_);
+      callbacks.swap(foreign_callbacks_);
+    }
+    for (Callback& callback : callbacks) posted.push(std::move(callback));
   }
 
   [[nodiscard]] bool has_expired_timer() const {
@@ -281,8 +290,9 @@ class EpollEventLoop::Implementation {
   FileDescriptor wakeup_timer_ = check_descriptor(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC));
   std::vector<epoll_event> events_ = std::vector<epoll_event>(kInitialEventCapacity);
   std::vector<std::pair<std::shared_ptr<WatchState>, std::uint32_t>> ready_watches_;
+  // Nothing allocates under it, because a failed allocation stops a library's thread without unwinding.
   std::mutex mutex_;
-  std::vector<Callback> foreign_callbacks_;
+  std::list<Callback> foreign_callbacks_;
   MachineLoad machine_load_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::optional<TerminationSignals> signals_;

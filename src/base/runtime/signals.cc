@@ -6,15 +6,18 @@
 #include <atomic>
 #include <cerrno>
 #include <initializer_list>
+#include <mutex>
+#include <system_error>
 #include <tuple>
-
-#include "base/common/check.h"
+#include <utility>
 
 namespace shoal {
 namespace {
 
-std::atomic<int> termination_descriptor = -1;
-std::atomic<int> termination_count = 0;
+std::mutex termination_mutex;
+int termination_observer_count = 0;
+std::atomic<int> termination_descriptor = -1;  // Never closed, since a handler may be running.
+std::atomic<unsigned> termination_count = 0;
 
 void record_termination(int /*signal_number*/) {
   const int error_number = errno;
@@ -48,19 +51,23 @@ BlockedSignalsScope::BlockedSignalsScope() {
 
 BlockedSignalsScope::~BlockedSignalsScope() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
 
-TerminationSignals::TerminationSignals(int event_descriptor) {
-  const int previous_descriptor = termination_descriptor.exchange(event_descriptor);
-  SHOAL_CHECK(previous_descriptor == -1, "one event loop handles termination: previous_descriptor={}",
-              previous_descriptor);
-  termination_count = 0;
-  set_termination_action(record_termination);
+TerminationSignals::TerminationSignals() : previous_count_(termination_count) {
+  const std::scoped_lock lock(termination_mutex);
+  if (termination_descriptor < 0) termination_descriptor = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (termination_descriptor < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
+  if (termination_observer_count++ == 0) set_termination_action(record_termination);
 }
 
 TerminationSignals::~TerminationSignals() {
-  set_termination_action(SIG_DFL);
-  termination_descriptor = -1;
+  const std::scoped_lock lock(termination_mutex);
+  if (--termination_observer_count == 0) set_termination_action(SIG_DFL);
 }
 
-int TerminationSignals::take_count() { return termination_count.exchange(0); }
+int TerminationSignals::get_descriptor() { return termination_descriptor; }
+
+unsigned TerminationSignals::take_count() {
+  const unsigned count = termination_count;
+  return count - std::exchange(previous_count_, count);
+}
 
 }  // namespace shoal

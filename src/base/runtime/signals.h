@@ -21,16 +21,23 @@ class BlockedSignalsScope {
   sigset_t previous_mask_{};
 };
 
-// While it exists, SIGTERM and SIGINT are counted, and each writes to an eventfd. A process has at most one.
+// While any exists, SIGTERM and SIGINT are counted instead of ending the process.
 class TerminationSignals {
  public:
-  explicit TerminationSignals(int event_descriptor);
+  // Throws std::system_error without a free descriptor.
+  TerminationSignals();
   TerminationSignals(const TerminationSignals&) = delete;
   TerminationSignals& operator=(const TerminationSignals&) = delete;
   ~TerminationSignals();
 
-  // Returns the number of signals since the previous call.
-  static int take_count();
+  // An eventfd that each signal writes to. All objects share it, so watch it edge-triggered and never read
+  // it.
+  [[nodiscard]] static int get_descriptor();
+  // Returns the number of signals since the previous call, or since the construction.
+  unsigned take_count();
+
+ private:
+  unsigned previous_count_;
 };
 
 }  // namespace shoal

@@ -180,6 +180,18 @@ TEST_F(EpollEventLoopTest, TerminationHandlerRunsForEachSignal) {
   EXPECT_TRUE(wait_until_events("ss"));
 }
 
+TEST_F(EpollEventLoopTest, EachLoopWithTerminationHandlerReceivesTheSignal) {
+  loop_.set_termination_handler(record_event('1'));
+  {
+    EpollEventLoop other_loop;
+    other_loop.set_termination_handler(record_event('2'));
+    std::raise(SIGTERM);
+    EXPECT_TRUE(wait_until(other_loop, [&] { return events_ == "2"; }));
+  }
+  std::raise(SIGTERM);
+  EXPECT_TRUE(wait_until_events("211")) << events_;
+}
+
 TEST(EpollEventLoopDestructionTest, DestroysCallbacksThatUseTheLoop) {
   std::weak_ptr<Timer> weak_timer;
   {
