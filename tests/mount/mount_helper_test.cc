@@ -58,7 +58,7 @@ TEST_F(MountHelperTest, RemountChangesOnlyTheRequestedFlags) {
   const std::string output = run_script(R"(
     for line in '' "$config $point shoal _netdev,nofail,allow_other,connect_timeout=60s 0 0"; do
       echo "$line" >/etc/fstab
-      mount -t shoal "$config" "$point"
+      if [ -n "$line" ]; then mount "$point"; else mount -t shoal "$config" "$point"; fi
       mount -o remount,ro "$point"; print_flags
       touch "$point/file" 2>/dev/null || echo refused
       mount -o remount,rw,dev "$point"; print_flags
@@ -68,6 +68,27 @@ TEST_F(MountHelperTest, RemountChangesOnlyTheRequestedFlags) {
   const std::string expected = "ro,nosuid,nodev\nrefused\nrw,nosuid\n";
   EXPECT_EQ(output, expected + expected);
   EXPECT_EQ(read_file(second_ / "file"), "line\nline\n");
+}
+
+TEST_F(MountHelperTest, RemountRefusesEachOptionThatItCannotApply) {
+  const std::string output = run_script(R"(
+    mount -t shoal -o read_cache=64MiB "$config" "$point"
+    for option in allow_other read_cache=32MiB project=/other snapshot=first nodiratime dirsync nosymfollow \
+        X-mount.subdir=project unknown read_cache=32MiB,read_cache=64MiB,sync_barrier; do
+      if mount -o "remount,ro,$option" "$point"; then echo "accepted $option"; fi
+    done
+    echo "$config $point shoal read_cache=32MiB 0 0" >/etc/fstab
+    if mount -o remount,ro "$point"; then echo "accepted the fstab line"; fi
+    print_flags)");
+  EXPECT_EQ(output, "rw,nosuid,nodev\n");
+}
+
+TEST_F(MountHelperTest, RemountAcceptsOptionsThatAreInEffect) {
+  const std::string output = run_script(R"(
+    echo "$config $point shoal user,exec,dirsync,x-systemd.automount,write_behind,connect_timeout=60s 0 0" >/etc/fstab
+    mount -o write_through "$point"
+    mount -o remount,ro,write_through,connect_timeout=1m,spin_duration=0s "$point"; print_flags)");
+  EXPECT_EQ(output, "ro,nosuid,nodev\n");
 }
 
 TEST_F(MountHelperTest, TheMountTableMatchesTheFstabLine) {

@@ -9,6 +9,7 @@
 #include "mount/operations/attribute_replies.h"
 #include "mount/procfs/id_map.h"
 #include "mount/procfs/system_call.h"
+#include "mount/remount.h"
 #include "mount/volume_attribute.h"
 #include "posix/extended_attributes.h"
 
@@ -35,6 +36,10 @@ Task<> acquire_pages_if_truncating(EventLoop& loop, Client& client, InodeId inod
 
 Task<Status> FileSystem::get_extended_attribute(Request& request, NodeId node_id, std::string name,
                                                 std::size_t max_size) {
+  if (is_active_option_attribute(name, *options_.mount_options)) {
+    reply_value(request, "", max_size);
+    co_return {};
+  }
   if (name == kVolumeIdAttributeName) {
     reply_value(request, std::to_string(client_.get_router().get_layout().get_volume_id()), max_size);
     co_return {};

@@ -14,6 +14,7 @@
 #include "mount/operations/squashed_call.h"
 #include "mount/page_cache/kernel_file.h"
 #include "mount/procfs/id_map.h"
+#include "mount/remount.h"
 #include "posix/permissions.h"
 #include "protocol/inode_number.h"
 
@@ -40,8 +41,14 @@ void configure_connection(void* /*file_system*/, fuse_conn_info* connection) {
 }  // namespace
 
 SnapshotFileSystem::SnapshotFileSystem(Client& client, KernelCaller& kernel, Watchdog& watchdog,
-                                       SnapshotReader reader, SnapshotInode root, bool squashes_root)
-    : client_(client), kernel_(kernel), watchdog_(watchdog), reader_(reader), squashes_root_(squashes_root) {
+                                       SnapshotReader reader, SnapshotInode root, bool squashes_root,
+                                       MountOptions mount_options)
+    : client_(client),
+      kernel_(kernel),
+      watchdog_(watchdog),
+      reader_(reader),
+      squashes_root_(squashes_root),
+      mount_options_(std::move(mount_options)) {
   nodes_[FUSE_ROOT_ID] = make_node(std::move(root), reader_.get_root_id());
   nodes_[FUSE_ROOT_ID]->lookup_count = INT64_MAX;
   operations_.spawn(watch_open_files());
@@ -240,6 +247,10 @@ Task<Result<posix::AttributeList>> SnapshotFileSystem::fetch_extended_attributes
 Task<Status> SnapshotFileSystem::read_extended_attribute(Request& request, const Node& node,
                                                          std::optional<std::string> name,
                                                          std::size_t buffer_size) {
+  if (name && is_active_option_attribute(*name, mount_options_)) {
+    reply_value(request, "", buffer_size);
+    co_return {};
+  }
   const Attributes& inode = node.inode.attributes;
   if (name) SHOAL_CO_TRY(posix::check_attribute_name(*name));
   posix::AttributeList attributes;

@@ -14,6 +14,7 @@
 #include "client/snapshots/snapshot_reader.h"
 #include "mount/kernel/kernel_caller.h"
 #include "mount/kernel/request.h"
+#include "mount/mount_options.h"
 #include "mount/snapshot/snapshot_lease.h"
 #include "mount/watchdog/shared_requests.h"
 #include "mount/watchdog/watchdog.h"
@@ -24,7 +25,7 @@ namespace shoal {
 class SnapshotFileSystem {
  public:
   SnapshotFileSystem(Client& client, KernelCaller& kernel, Watchdog& watchdog, SnapshotReader reader,
-                     SnapshotInode root, bool squashes_root);
+                     SnapshotInode root, bool squashes_root, MountOptions mount_options);
 
   // The session's user data must be this object.
   static fuse_lowlevel_ops make_operation_table();
@@ -98,6 +99,7 @@ class SnapshotFileSystem {
   SnapshotReader reader_;
   SnapshotLease lease_{reader_, [this] { extend_watchdog_entries(); }};
   bool squashes_root_;
+  MountOptions mount_options_;
   fuse_session* session_ = nullptr;
   std::optional<RequestReader> request_reader_;
   GenerationCache<InodeId, posix::AttributeList> recent_extended_attributes_{64};

@@ -37,7 +37,7 @@ Task<Status> serve_snapshot(EpollEventLoop& loop, Client& client, KernelCaller& 
     unmount_fuse_session(session, kernel.get_mount_point());
     fuse_session_destroy(session);
   };
-  SnapshotFileSystem file_system(client, kernel, watchdog, reader, std::move(root), squashes_root);
+  SnapshotFileSystem file_system(client, kernel, watchdog, reader, std::move(root), squashes_root, options);
   SHOAL_CO_TRY(mount_fuse_session(options.mount_point, make_fuse_options(options),
                                   SnapshotFileSystem::make_operation_table(), &file_system, session));
   const int descriptor = fuse_session_fd(session);

@@ -1,4 +1,7 @@
+#include <fmt/ranges.h>
+
 #include "mount/mount.h"
+#include "mount/remount.h"
 #include "tools/cli/command_line.h"
 #include "tools/cli/commands.h"
 #include "tools/cli/tree/snapshot_operand.h"
@@ -9,9 +12,14 @@ namespace {
 struct MountArguments {
   MountOptions options;
   std::vector<std::string> option_lists;
+  bool checks_remount = false;
 };
 
 Status run_mount_command(MountArguments arguments) {
+  if (arguments.checks_remount) {
+    return check_remount_options(arguments.options.mount_point,
+                                 fmt::to_string(fmt::join(arguments.option_lists, ",")));
+  }
   for (const std::string& option_list : arguments.option_lists) {
     SHOAL_TRY(apply_option_list(option_list, arguments.options));
   }
@@ -59,6 +67,11 @@ void add_mount_command(CLI::App& parent) {
                   "Comma-separated options, as in fstab; see mount.shoal(8)")
       ->allow_extra_args(false)
       ->default_str("");
+  // For mount.shoal.
+  command
+      .add_flag("--check-remount", arguments->checks_remount,
+                "Only check that the options of -o are in effect")
+      ->group("");
 }
 
 }  // namespace shoal
