@@ -55,5 +55,33 @@ TEST_F(AppendSchedulerTest, StalledFollowerDelaysOneCommandByLessThanTheBatchPer
   conditions = {};
 }
 
+TEST_F(AppendSchedulerTest, GroupedCommandsShareOneSyncInEachInterval) {
+  constexpr int kIntervalCount = 20;
+  constexpr int kCommandsPerInterval = 5;
+  const Duration interval = group.replica_options.commit_interval;
+  const std::uint64_t initial_sync_count = leader->engine->get_statistics().sync_count;
+  TaskScope writes;
+  for (int key = 0; key < kIntervalCount * kCommandsPerInterval; ++key) {
+    writes.spawn(group.write(*leader, key, 0, Urgency::kGrouped));
+    simulation.run_for(interval / kCommandsPerInterval);
+  }
+  simulation.run_for(2 * interval);
+  EXPECT_TRUE(writes.empty());
+  EXPECT_LE(leader->engine->get_statistics().sync_count - initial_sync_count, kIntervalCount + 1);
+}
+
+TEST_F(AppendSchedulerTest, OnlyGroupedCommandAfterRecentSyncWaits) {
+  const auto is_written_at_once = [this](Urgency urgency) {
+    const std::uint64_t initial_sync_count = leader->engine->get_statistics().sync_count;
+    leader->machine.get_process().spawn(group.write(*leader, 0, 0, urgency));
+    simulation.run_for(200us);
+    return leader->engine->get_statistics().sync_count > initial_sync_count;
+  };
+  EXPECT_TRUE(is_written_at_once(Urgency::kGrouped));
+  EXPECT_FALSE(is_written_at_once(Urgency::kGrouped));
+  EXPECT_TRUE(is_written_at_once(Urgency::kImmediate));
+  EXPECT_EQ(leader->engine->get_durable_index(), leader->engine->get_last_index());
+}
+
 }  // namespace
 }  // namespace shoal::raft_test

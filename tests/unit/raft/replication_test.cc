@@ -129,5 +129,40 @@ TEST_F(ReplicationTest, QueuedBulkCommandIsNotAppendedAfterItsDeadline) {
   EXPECT_EQ(leader->engine->get_last_index(), last_index);
 }
 
+class FollowerApplyTest : public GroupFixture {
+ protected:
+  // Returns how often the applied index of a follower has advanced, and its greatest lag in entries.
+  std::pair<int, LogIndex> write_and_observe(int command_count, std::size_t payload_size) {
+    const auto get_applied_index = [](const Server* server) {
+      return server->engine->get_applied_position().index;
+    };
+    int batch_count = 0;
+    LogIndex max_lag = 0;
+    for (int count = 0; count < command_count; ++count) {
+      const LogIndex previous_index = get_applied_index(first_follower);
+      group.write_commands(1, payload_size);
+      if (get_applied_index(first_follower) != previous_index) ++batch_count;
+      max_lag = std::max(max_lag, get_applied_index(leader) - get_applied_index(first_follower));
+    }
+    return {batch_count, max_lag};
+  }
+
+  void SetUp() override {
+    group.replica_options.minority_delay = 0s;
+    GroupFixture::SetUp();
+    for (Server& server : group.servers)
+      server.machine.get_disk_conditions() = {.min_latency = 100us, .max_latency = 100us};
+    simulation.run_for(1s);
+  }
+};
+
+TEST_F(FollowerApplyTest, SmallEntriesApplyInBoundedBatches) {
+  const auto [batch_count, max_lag] = write_and_observe(500, 0);
+  EXPECT_LT(batch_count, 50);
+  EXPECT_LT(max_lag, 70U);
+}
+
+TEST_F(FollowerApplyTest, BulkEntriesDoNotAccumulate) { EXPECT_LT(write_and_observe(20, kMiB).second, 4U); }
+
 }  // namespace
 }  // namespace shoal::raft_test
