@@ -16,6 +16,8 @@ The leader waits for its own sync only for a payload of 64 KiB or more, while ma
 
 - The proposals of one loop iteration form one batch: one message to each follower and one sync on each member, all in parallel. Batches are pipelined.
 - Only the followers that a majority needs get small entries at once. The others get them within about 20 ms, or once an entry has been uncommitted for 4 ms.
+- If the previous 100 ms had changes of at least 64 sessions, and at most 8 for each on average, a client's small change starts no batch within 1.5 ms of the last. Any other command takes it along sooner.
+- A follower applies once 64 entries are committed or 256 KiB have arrived, and at each heartbeat.
 - A *deferred* command starts no sync. It shares the next one, or starts one after 200 ms.
 - A command of 64 KiB or more is *bulk*. Bulk commands enter the log through a window of 16 MiB, or 2 MiB while
   small commands are also arriving. Small commands overtake those that wait.
