@@ -1,4 +1,4 @@
-# A backup in a container missed a restore outside it (partly open)
+# A backup in a container missed a restore outside it
 
 Found by reading [the backup script's guard](bug-backup-erases-itself.md). A directory was restored without the `flock`, and the nightly job started meanwhile in its own PID namespace.
 All 2,000 files were then neither in the backup nor in the project.
@@ -21,3 +21,5 @@ The device comes from the script's own `flock` in `fdinfo`, because `stat` gives
 **Cost.** One `fcntl` for each directory that `shoal cp` reads from the host.
 
 **Tests.** `backup-erases-restore-through-bind-mount.container`. The variant `other-program` is expected to fail.
+
+**Later.** [Generations](backup-generations.md) closed the open cases, and replaced this fix.

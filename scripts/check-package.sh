@@ -45,6 +45,10 @@ check_documents() {
     exit_with_error "CHANGELOG.md has no section for the package's version"
 }
 
+check_backup_program() {
+  [[ $("$prefix/bin/shoal-backup" 2>&1) == usage:* ]] || exit_with_error "the package lacks /usr/bin/shoal-backup"
+}
+
 check_example() {
   local flags
   read -ra flags < <(PKG_CONFIG_PATH=$prefix/lib/pkgconfig pkg-config --cflags --libs shoal)
@@ -77,6 +81,7 @@ dpkg-deb --extract "$package_path" "$work_directory/root"
 check_exported_symbols
 check_units
 check_documents
+check_backup_program
 "$prefix/bin/shoal" cluster up "$cluster_directory" --servers 3
 check_example
 check_mount_helper

@@ -29,15 +29,6 @@ Result<Bytes> read_range(const FileDescriptor& file, std::uint64_t offset, std::
   return Bytes(std::move(content));
 }
 
-// The script of docs/backup.md finds this lock in /proc/locks, which lists those of open file descriptions in
-// every PID namespace. It blocks nobody, since a directory can have no write lock.
-void mark_as_copy_source(const FileDescriptor& directory) {
-  constexpr off_t kLockedOffset = 357695439180;
-  struct flock lock = {.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = kLockedOffset, .l_len = 1};
-  // A source without such locks can still be copied.
-  ::fcntl(directory.get(), F_OFD_SETLK, &lock);
-}
-
 class HostExtentReader final : public ExtentReader {
  public:
   HostExtentReader(HostThreads& threads, FileDescriptor file, Attributes attributes)
@@ -100,7 +91,6 @@ class HostSource final : public SourceDirectory {
       SHOAL_ASSIGN(const FileStatus status, get_host_status(directory));
       if (mount_devices_.contains(status.file_system_id))
         return Error{ErrorCode::kInvalidArgument, "is a ShoalFS mount inside the source; copy it separately"};
-      mark_as_copy_source(directory);
       SHOAL_ASSIGN(metadata, read_host_metadata(directory, status.attributes));
       return {std::make_unique<HostSource>(threads_, mount_devices_, std::move(directory))};
     });

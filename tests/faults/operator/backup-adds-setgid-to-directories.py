@@ -1,6 +1,6 @@
 """An incremental backup keeps the modes of unchanged directories.
 
-Promise: the backup's `tree` equals the snapshot, and restores with its modes (U10).
+Promise: the latest generation equals the snapshot, and restores with its modes (U10).
 
 Trigger: the backup directory has the setgid bit. With --control, it does not.
 """
@@ -8,7 +8,7 @@ Trigger: the backup directory has the setgid bit. With --control, it does not.
 import os
 
 from harness import IS_CONTROL, Cluster, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup
+from harness.backup import BACKUP_DIRECTORY, get_latest_generation, run_backup
 
 
 def get_permissions(path):
@@ -27,7 +27,7 @@ def check_promise():
     problems = []
     for run_index in range(3):
         require(run_backup(cluster) == 0, "the backup failed")
-        expected, actual = get_permissions(root + "/run"), get_permissions(BACKUP_DIRECTORY + "/tree/run")
+        expected, actual = get_permissions(root + "/run"), get_permissions(get_latest_generation() + "/run")
         if actual != expected:
             problems.append(f"after {run_index=}, the directory has {actual=} instead of {expected=}")
     return problems

@@ -1,8 +1,8 @@
-"""A run of the script of docs/backup.md is killed between its two renames, so the page says to restore from `next`.
-The nightly job starts during that restore. Each file must stay in the backup or reach the project.
-With --control, the run is killed one command later, so the restore reads `tree`.
+"""A run of shoal-backup is killed once it has renamed its generation, before `latest` names that. The next run starts
+during a restore from that generation, which must complete. With --control, the run is killed one rename later.
 """
 # Properties: seconds=50
+import glob
 import os
 import signal
 import subprocess
@@ -14,7 +14,7 @@ from harness.backup import BACKUP_DIRECTORY, run_backup, start_backup
 PATHS = [f"run{run_index}/sample{index}" for run_index in range(20) for index in range(100)]
 WRAPPER = f"""#!/bin/bash
 /bin/mv "$@" || exit
-[ "$*" != "{'-T next tree' if IS_CONTROL else '-T tree old'}" ] || kill -TERM $PPID
+[[ $* != "{'latest.new' if IS_CONTROL else '-T incomplete'} "* ]] || kill -TERM $PPID
 """
 
 
@@ -31,7 +31,7 @@ def check_promise():
     require(start_backup(cluster, wrapper_directory=TEST_DIRECTORY + "/wrappers").wait(120) != 0, "nothing was killed")
     run_shoal("rm", "-r", root)
 
-    source = BACKUP_DIRECTORY + ("/tree" if os.path.exists(BACKUP_DIRECTORY + "/tree") else "/next") + "/runs"
+    source = max(glob.glob(BACKUP_DIRECTORY + "/backup-*"), key=os.path.getctime) + "/runs"
     restore = subprocess.Popen([SHOAL, "cp", "--quiet", "--resume", source, root], stderr=subprocess.DEVNULL)
     # The pause stands for the hours that a real restore takes.
     wait_until(lambda: os.path.exists(root) and os.listdir(root), 30, 0.002)
@@ -40,9 +40,9 @@ def check_promise():
     exit_code = run_backup(cluster)
     restore.send_signal(signal.SIGCONT)
     log(f"{source=}: the backup exited with {exit_code}, and the restore with {restore.wait(120)}")
-    directories = [root, *(f"{BACKUP_DIRECTORY}/{name}/runs" for name in ("tree", "next", "old"))]
-    if lost_paths := [path for path in PATHS if not any(os.path.exists(f"{top}/{path}") for top in directories)]:
-        return f"{len(lost_paths)} of {len(PATHS)} files are neither in the backup nor in the project"
+    for directory in root, source:
+        if lost_paths := [path for path in PATHS if not os.path.exists(f"{directory}/{path}")]:
+            return f"{directory} lacks {len(lost_paths)} of {len(PATHS)} files"
 
 
 run_test(check_promise)

@@ -1,5 +1,5 @@
-"""A file's name ends with a Latin-1 letter, and the script of docs/backup.md runs in a UTF-8 locale. The next file of
-the diff is replaced by one of the same size and modification time. `tree` must equal the project after each run.
+"""A file's name ends with a Latin-1 letter, and shoal-backup runs in a UTF-8 locale. The next file of
+the diff is replaced by one of the same size and modification time. The backup must equal the project after each run.
 With --control, the name ends with an ASCII letter. With --link, a hard link is replaced by a private copy instead.
 """
 # Properties: seconds=60 variant=link
@@ -7,7 +7,7 @@ import os
 import sys
 
 from harness import IS_CONTROL, LocalCluster, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup
+from harness.backup import get_latest_generation, run_backup
 from harness.trees import compare_trees, describe_tree
 
 NAME = "a-cafe" if IS_CONTROL else os.fsdecode("a-café".encode("latin-1"))
@@ -41,7 +41,7 @@ def check_promise():
     problems = []
     for description in "the second backup", "the third backup":
         require(run_backup(cluster) == 0, "the backup failed")
-        problems += compare_trees(description, describe_tree(BACKUP_DIRECTORY + "/tree"), describe_tree(root))
+        problems += compare_trees(description, describe_tree(get_latest_generation()), describe_tree(root))
     return ascii(problems) if problems else None
 
 

@@ -1,4 +1,4 @@
-"""No snapshot has the files that a recovery has named in /lost+found for a project, so the script in docs/backup.md
+"""No snapshot has the files that a recovery has named in /lost+found for a project, so shoal-backup
 must fail while such a directory has entries. It must still save the project. With --control, the directories are empty.
 """
 # Properties: seconds=30
@@ -6,7 +6,7 @@ import os
 import subprocess
 
 from harness import IS_CONTROL, LocalCluster, read_file, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup, start_backup
+from harness.backup import get_latest_generation, run_backup, start_backup
 
 
 def check_promise():
@@ -23,7 +23,7 @@ def check_promise():
         message = backup.communicate(timeout=120)[1]
         if (backup.returncode != 0, f"/{name}/4711" in message) != (not IS_CONTROL,) * 2:
             problems.append(f"with /{name}, the backup exited with {backup.returncode} and {message=}")
-        if read_file(BACKUP_DIRECTORY + "/tree/sample") != name.encode():
+        if read_file(get_latest_generation() + "/sample") != name.encode():
             problems.append(f"with /{name}, the backup has not saved the project")
         if not IS_CONTROL:
             os.unlink(lost_path)

@@ -1,4 +1,4 @@
-"""The backup script's `tree` has the ACLs of its snapshot after each run, and so has a restore.
+"""The latest backup has the ACLs of its snapshot after each run, and so has a restore.
 
 Trigger: the backup's file system is XFS. With --control, it is ext4.
 """
@@ -16,7 +16,7 @@ from harness import (
     run_test,
     write_file,
 )
-from harness.backup import start_backup
+from harness.backup import get_latest_generation, start_backup
 
 ACCESS_ACL, DEFAULT_ACL = "system.posix_acl_access", "system.posix_acl_default"
 PATHS = ".", "changed", "changed/file", "unchanged"
@@ -49,11 +49,11 @@ def check_promise():
 
     for run_index in range(3):
         require(start_backup(cluster, directory=backup_directory).wait(120) == 0, "the backup failed")
-        compare_permissions(f"run {run_index}", backup_directory + "/tree")
+        compare_permissions(f"run {run_index}", get_latest_generation(backup_directory))
         if run_index == 0:
             write_file(root + "/changed/new", b"new")
     cluster.run_checked("project", "create", "/restored")
-    run_shoal("cp", backup_directory + "/tree", mount_point + "/restored")
+    run_shoal("cp", get_latest_generation(backup_directory), mount_point + "/restored")
     compare_permissions("the restore", mount_point + "/restored")
     return problems
 

@@ -1,11 +1,11 @@
-"""The script in docs/backup.md copies `/`, and keeps a backup directory without the file `source`, as release 0.4.0
-leaves it, from being overwritten by another project.
+"""shoal-backup copies `/`, and refuses another project until the file `source` is removed or empty. The earlier
+generations stay.
 """
 # Properties: seconds=30
 import os
 
 from harness import LocalCluster, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup
+from harness.backup import BACKUP_DIRECTORY, get_latest_generation, run_backup
 
 
 def check_promise():
@@ -15,7 +15,7 @@ def check_promise():
     problems = []
 
     def check_run(description, project, expected_exit_code, expected_names):
-        exit_code, names = run_backup(cluster, project), sorted(os.listdir(BACKUP_DIRECTORY + "/tree"))
+        exit_code, names = run_backup(cluster, project), sorted(os.listdir(get_latest_generation()))
         if (exit_code, names) != (expected_exit_code, expected_names):
             problems.append(f"{description}: {exit_code=} {names=}")
 
@@ -26,10 +26,13 @@ def check_promise():
     cluster.run_checked("project", "create", "/genomes")
     write_file(root + "/genomes/inside", b"content")
     check_run("another project", "/genomes", 1, ["outside", "second"])
-    os.unlink(BACKUP_DIRECTORY + "/source")
-    check_run("another project without `source`", "/genomes", 1, ["outside", "second"])
+    earlier_generation = get_latest_generation()
     write_file(BACKUP_DIRECTORY + "/source", b"")
     check_run("another project with an empty `source`", "/genomes", 0, ["inside"])
+    os.unlink(BACKUP_DIRECTORY + "/source")
+    check_run("another project without `source`", "/", 0, ["outside", "second"])
+    if (names := sorted(os.listdir(earlier_generation))) != ["outside", "second"]:
+        problems.append(f"the earlier generation has {names=}")
     return problems
 
 

@@ -1,4 +1,4 @@
-"""The backup script must exit with 0 if it has saved the project and no recovery has left a file in /lost+found.
+"""shoal-backup must exit with 0 if it has saved the project and no recovery has left a file in /lost+found.
 
 Trigger: the backup's credential has root squash, and /lost+found exists with mode 0700 and is empty, as after any
 recovery whose entries were moved out. With --similar, the credential is a plain one, and a user's directory
@@ -10,7 +10,7 @@ import subprocess
 import sys
 
 from harness import IS_CONTROL, Cluster, read_file, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, start_backup
+from harness.backup import get_latest_generation, start_backup
 
 IS_SIMILAR = "--similar" in sys.argv
 
@@ -29,7 +29,7 @@ def check_promise():
     config = cluster.write_credential_config("backup")
     backup = start_backup(cluster, client_config=config, stderr=subprocess.PIPE, text=True)
     message = backup.communicate(timeout=120)[1]
-    require(read_file(BACKUP_DIRECTORY + "/tree/sample") == b"sample", f"the project was not saved: {message}")
+    require(read_file(get_latest_generation() + "/sample") == b"sample", f"the project was not saved: {message}")
     if backup.returncode != 0:
         return f"the complete backup exited with {backup.returncode} and {message=}"
 

@@ -1,4 +1,4 @@
-"""The volume fails during a full run of the script in docs/backup.md. The backup must keep its files with several
+"""The volume fails during a full run of shoal-backup. The backup must keep its files with several
 links. With --control, they are separate files. With --renamed, they are too, but their directories have been renamed,
 and the run is incremental.
 """
@@ -24,7 +24,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.backup import BACKUP_DIRECTORY, start_backup
+from harness.backup import get_latest_generation, get_latest_name, start_backup
 
 IS_RENAMED = "--renamed" in sys.argv
 NAMES = [f"sample{index}" for index in range(500)]
@@ -41,13 +41,8 @@ def is_running_rsync(process_id):
         return False
 
 
-def read_snapshot_name():
-    path = BACKUP_DIRECTORY + "/complete"
-    return read_file(path).decode().strip() if os.path.exists(path) else None
-
-
 def has_copy(name):
-    return any(read_file(path) == make_content(name, 2000) for path in glob.glob(f"{BACKUP_DIRECTORY}/tree/*/{name}"))
+    return any(read_file(path) == make_content(name, 2000) for path in glob.glob(f"{get_latest_generation()}/*/{name}"))
 
 
 def check_promise():
@@ -62,7 +57,7 @@ def check_promise():
     cluster.run_checked("project", "create", "/genomes")
     run_shoal("cp", "--config", cluster.client_config, TEST_DIRECTORY + "/input", "shoal:/genomes")
     require(start_session(cluster).wait(120) == 0 and all(map(has_copy, NAMES)), "the first backup failed")
-    base_name = read_snapshot_name()
+    base_name = get_latest_name()
     if IS_RENAMED:
         client = cluster.connect_client(raises_errors=True)
         for directory in "raw", "published":
@@ -77,7 +72,7 @@ def check_promise():
     if wait_until(lambda: backup.poll() is not None, 15) is False:
         os.killpg(backup.pid, signal.SIGKILL)
     log("the backup's exit code:", backup.poll())
-    require_timing(read_snapshot_name() in (None, base_name), "the backup ended before the failure")
+    require_timing(get_latest_name() == base_name, "the backup ended before the failure")
     if lost_count := sum(not has_copy(name) for name in NAMES):
         return f"the volume is lost, and the backup lacks {lost_count} of {len(NAMES)} files that had not changed"
 

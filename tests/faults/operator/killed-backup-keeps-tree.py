@@ -1,6 +1,6 @@
-"""Each command of the script in docs/backup.md is killed in turn, at its start or once it has done its work. rsync is
-also run after the death of the snapshot's mount. `complete` must name a snapshot that `tree` equals, a whole backup
-must remain, and the next run must succeed. With --full, the base snapshot is unknown, so all content is compared.
+"""Each command of shoal-backup is killed in turn, at its start or once it has done its work. rsync is
+also run after the death of the snapshot's mount. Each generation must equal its snapshot, `latest` must name one,
+and the next run must succeed. With --full, the base snapshot is unknown, so all content is compared.
 """
 # Properties: seconds=120 cores=4 variant=full
 import concurrent.futures
@@ -10,10 +10,11 @@ import subprocess
 import sys
 
 from harness import TEST_DIRECTORY, LocalCluster, log, read_file, require, run_command, run_test, write_file
-from harness.backup import start_backup
+from harness.backup import get_latest_name, start_backup
 from harness.trees import compare_trees, describe_tree
 
-COMMANDS = "cp date find flock getfattr mkdir mktemp mountpoint mv realpath rm rsync sed shoal stat sync touch xargs"
+COMMANDS = "cp cut date find flock getfattr mkdir mktemp mountpoint mv realpath rm rsync sed shoal sort stat sync touch"
+COMMANDS += " uniq xargs"
 RUNS_DIRECTORY = TEST_DIRECTORY + "/runs"
 INITIAL_DIRECTORY = RUNS_DIRECTORY + "/initial"
 WRAPPER_PATH = TEST_DIRECTORY + "/wrapper"
@@ -82,18 +83,18 @@ def check_promise():
     create_files(root)
     old_tree = describe_tree(root)
     require(start_backup(cluster, directory=INITIAL_DIRECTORY).wait(120) == 0, "the first backup failed")
-    base_name = read_file(INITIAL_DIRECTORY + "/complete")
+    base_name = get_latest_name(INITIAL_DIRECTORY)
     if "--full" in sys.argv:
-        cluster.run_checked("snapshot", "remove", "/genomes", base_name.decode().strip())
+        cluster.run_checked("snapshot", "remove", "/genomes", base_name)
     change_files(root)
     new_tree = describe_tree(root)
     problems = []
 
     def check_backup(description, directory):
-        tree = describe_tree(directory + ("/tree" if os.path.exists(directory + "/tree") else "/next"))
-        has_name = os.path.exists(directory + "/complete")
-        is_old = read_file(directory + "/complete") == base_name if has_name else tree == old_tree
-        problems.extend(compare_trees(description, tree, old_tree if is_old else new_tree))
+        names = {name for name in os.listdir(directory) if name.startswith("backup-")}
+        for name in names | {base_name, get_latest_name(directory)}:
+            tree = describe_tree(f"{directory}/{name}")
+            problems.extend(compare_trees(description, tree, old_tree if name == base_name else new_tree))
 
     def check_fault(fault):
         """Returns the number of commands that the faulty run has started."""
@@ -105,7 +106,7 @@ def check_promise():
         check_backup(description, directory)
         if exit_code != 0:
             exit_code = run_script(cluster, directory, "no fault")[0]
-        if exit_code != 0 or read_file(directory + "/complete") == base_name:
+        if exit_code != 0 or get_latest_name(directory) == base_name:
             problems.append(f"{description}: no new backup, and the last run exited with {exit_code}")
         check_backup(description + ", at the end", directory)
         return command_count

@@ -1,6 +1,6 @@
-"""The backup script succeeds for a project in which a user has created a path of over 4,096 bytes.
+"""shoal-backup succeeds for a project in which a user has created a path of over 4,096 bytes.
 
-Promise: the backup's `tree` equals the snapshot.
+Promise: the latest generation equals the snapshot.
 
 Trigger: 20 nested directories with names of 250 bytes. With --control, there are 10.
 """
@@ -8,7 +8,7 @@ Trigger: 20 nested directories with names of 250 bytes. With --control, there ar
 import os
 
 from harness import IS_CONTROL, Cluster, require, run_command, run_shoal, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup
+from harness.backup import get_latest_generation, run_backup
 
 
 def check_promise():
@@ -28,7 +28,7 @@ def check_promise():
 
     def check_backup(step, expected_content):
         exit_code = run_backup(cluster)
-        content = run_command("find", BACKUP_DIRECTORY + "/tree", "-type", "f", "-printf", "%f=%s\\n").stdout.split()
+        content = run_command("find", get_latest_generation(), "-type", "f", "-printf", "%f=%s\\n").stdout.split()
         if exit_code != 0 or sorted(content) != expected_content:
             problems.append(f"the backup {step} gave {exit_code=} and {content=}")
 

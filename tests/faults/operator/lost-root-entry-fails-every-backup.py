@@ -1,4 +1,4 @@
-"""The backup script must exit with 0 for an intact project while /lost+found has no entry.
+"""shoal-backup must exit with 0 for an intact project while /lost+found has no entry.
 
 Trigger: a revival has lost an unrelated directory whose name is in the volume's root. With --control, it has lost none.
 """
@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 from harness import IS_CONTROL, Cluster, make_directory_on_set, read_file, require, run_test
-from harness.backup import BACKUP_DIRECTORY, start_backup
+from harness.backup import get_latest_generation, start_backup
 
 
 def check_promise():
@@ -28,7 +28,7 @@ def check_promise():
     require(cluster.wait_until_healthy(120), "the revived set is not healthy")
     backup = start_backup(cluster, stderr=subprocess.PIPE, text=True)
     message = backup.communicate(timeout=120)[1]
-    require(read_file(BACKUP_DIRECTORY + "/tree/sample") == b"sample", f"the project was not saved: {message}")
+    require(read_file(get_latest_generation() + "/sample") == b"sample", f"the project was not saved: {message}")
     return backup.returncode != 0 and f"the complete backup exited with {backup.returncode} and {message=}"
 
 

@@ -1,5 +1,5 @@
 """A removed directory is restored into its project as docs/backup.md says, and the nightly job starts meanwhile. Each
-file must stay in the backup or reach the project. With --control, the job starts after the restore.
+file must stay in the backup and reach the project. With --control, the job starts after the restore.
 """
 # Properties: seconds=50
 import os
@@ -21,7 +21,7 @@ from harness import (
     wait_until,
     write_file,
 )
-from harness.backup import BACKUP_DIRECTORY, run_backup
+from harness.backup import get_latest_generation, run_backup
 
 PATHS = [f"run{run_index}/sample{index}" for run_index in range(40) for index in range(100)]
 
@@ -36,9 +36,10 @@ def check_promise():
         write_file(f"{TEST_DIRECTORY}/input/{path}", make_content(path, 2000))
     cluster = LocalCluster(3)
     cluster.run_checked("project", "create", "/genomes")
-    root, tree = cluster.mount_volume() + "/genomes/runs", BACKUP_DIRECTORY + "/tree/runs"
+    root = cluster.mount_volume() + "/genomes/runs"
     run_shoal("cp", TEST_DIRECTORY + "/input", root)
     require(run_backup(cluster) == 0, "the first backup failed")
+    tree = get_latest_generation() + "/runs"
     require(len(list_intact_paths(tree)) == len(PATHS), "the first backup is incomplete")
     run_shoal("rm", "-r", root)
 
@@ -54,9 +55,9 @@ def check_promise():
     restore.send_signal(signal.SIGCONT)
     log(f"the backup exited with {exit_code}, and the restore with {restore.wait(120)}")
     cluster.run_admin("snapshot", "list", "/genomes")
-    if lost_paths := set(PATHS) - list_intact_paths(root) - list_intact_paths(tree):
+    if lost_paths := set(PATHS) - (list_intact_paths(root) & list_intact_paths(tree)):
         return (
-            f"{len(lost_paths)} of {len(PATHS)} files are neither in the backup nor in the project; "
+            f"{len(lost_paths)} of {len(PATHS)} files are missing in the backup or in the project; "
             f"the backup exited with {exit_code}, and the restore with {restore.returncode}"
         )
 

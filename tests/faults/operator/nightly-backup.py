@@ -1,4 +1,4 @@
-"""The script of docs/backup.md applies `shoal snapshot diff` to a backup, which must then equal the next snapshot,
+"""shoal-backup applies `shoal snapshot diff` to a backup, which must then equal the next snapshot,
 after seeded random changes. Its restore must too. SHOAL_TEST_SEED selects other changes.
 """
 # Properties: seconds=170 cores=2
@@ -7,30 +7,28 @@ import mmap
 import os
 import pathlib
 import random
-import re
 import shutil
 import stat
+import subprocess
 import threading
 
 from harness import (
     MIB,
-    SHOAL,
-    TEST_DIRECTORY,
     LocalCluster,
     encode_acl,
     log,
     read_file,
+    require,
     run_shoal,
     run_test,
     write_file,
 )
-from harness.processes import run_command
+from harness.backup import BACKUP_DIRECTORY, get_latest_generation, get_latest_name, start_backup
 from harness.trees import DAY, ODD_NAMES, compare_trees, describe_tree, read_nul_list
 
 ROUND_COUNT = 5
 CHANGE_COUNT = 120
 WIDENING_THRESHOLD = 64
-BACKUP_DIRECTORY = TEST_DIRECTORY + "/backup"
 NAMES = ODD_NAMES + list("abcdefg")
 
 
@@ -145,25 +143,20 @@ def describe_root(root):
 
 class Backup:
     def __init__(self, cluster):
-        self.cluster, self.script_path, self.problems = cluster, TEST_DIRECTORY + "/backup-project", []
-        page = (pathlib.Path(__file__).parents[3] / "docs/backup.md").read_text()
-        write_file(self.script_path, re.search("```bash\n(.*?)```", page, re.DOTALL)[1].encode())
-
-    def get_snapshot_name(self):
-        return read_file(BACKUP_DIRECTORY + "/complete").decode().strip()
+        self.cluster, self.problems, self.generations = cluster, [], {}
 
     def run_script(self, description, is_incremental=True):
         """Returns the snapshot's tree."""
-        path = os.path.dirname(SHOAL) + ":" + os.environ["PATH"]
-        environment = dict(os.environ, PATH=path, SHOAL_ADMIN_CONFIG=self.cluster.admin_config, TMPDIR=TEST_DIRECTORY)
-        arguments = self.cluster.client_config, "/project", BACKUP_DIRECTORY
-        result = run_command("bash", self.script_path, *arguments, env=environment)
-        if is_incremental and result.stderr:
-            self.problems.append(f"{description} printed {result.stderr}")
-        view = self.cluster.mount_volume(options="project=/project,snapshot=" + self.get_snapshot_name())
+        backup = start_backup(self.cluster, "/project", stderr=subprocess.PIPE)
+        errors = backup.communicate()[1]
+        require(backup.returncode == 0, f"{description} exited with {backup.returncode}: {errors}")
+        if is_incremental and errors:
+            self.problems.append(f"{description} printed {errors}")
+        view = self.cluster.mount_volume(options="project=/project,snapshot=" + get_latest_name())
         expected = describe_root(view)
         log(f"{description}: path_count={len(expected)}")
-        self.problems += compare_trees(description, describe_root(BACKUP_DIRECTORY + "/tree"), expected)
+        self.problems += compare_trees(description, describe_root(get_latest_generation()), expected)
+        self.generations[get_latest_generation()] = expected
         return expected
 
 
@@ -203,6 +196,7 @@ def check_promise():
                 backup.run_script("the second snapshot with writers")
 
     os.makedirs(root + "/quiet/before")
+    write_file(root + "/quiet/single", b"single")
     write_file(root + "/quiet/linked", b"linked")
     os.link(root + "/quiet/linked", root + "/quiet/before/link")
     backup.run_script("a new link")
@@ -211,17 +205,21 @@ def check_promise():
 
     write_file(root + "/quiet/unread", b"unread")
     os.utime(root + "/quiet/unread", (DAY, DAY))
-    os.unlink(BACKUP_DIRECTORY + "/complete")
-    write_file(BACKUP_DIRECTORY + "/tree/leftover", b"")
+    cluster.run_checked("snapshot", "remove", "/project", get_latest_name())
+    write_file(BACKUP_DIRECTORY + "/incomplete/leftover", b"")
     expected = backup.run_script("the run after an interruption", is_incremental=False)
     problems = backup.problems
-    if os.listdir(BACKUP_DIRECTORY + "/snapshots") != [backup.get_snapshot_name()]:
+    for path, tree in backup.generations.items():
+        problems += compare_trees(f"{path} after all runs", describe_root(path), tree)
+    if not os.path.samefile(*(path + "/quiet/single" for path in list(backup.generations)[-2:])):
+        problems.append("the full run has copied an unchanged file")
+    if os.listdir(BACKUP_DIRECTORY + "/snapshots") != [get_latest_name()]:
         problems.append("the script has kept an earlier snapshot")
     read_file(root + "/quiet/unread")
-    problems += check_commands(cluster, root, backup.get_snapshot_name())
+    problems += check_commands(cluster, root, get_latest_name())
 
     cluster.run_checked("project", "create", "/restored")
-    run_shoal("cp", BACKUP_DIRECTORY + "/tree", mount_point + "/restored")
+    run_shoal("cp", get_latest_generation(), mount_point + "/restored")
     return problems + compare_trees("the restore", describe_root(mount_point + "/restored"), expected)
 
 

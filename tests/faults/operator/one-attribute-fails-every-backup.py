@@ -1,9 +1,10 @@
-"""One readable file within the volume's limits must not keep the backup script from saving the other files.
+"""One readable file within the volume's limits must not keep shoal-backup from saving the other files.
 
 Trigger: the backup is on ext4, and a file has an extended attribute of 5,000 bytes. With --xfs, it is on XFS, and a
 symbolic link has a target of 1,200 bytes. With --control, both have 100 bytes.
 """
 # Properties: seconds=25 needs=loop variant=xfs
+import glob
 import os
 import sys
 
@@ -25,7 +26,7 @@ def check_promise():
         write_file(root + "/other", b"other")
         os.setxattr(root + "/other", "user.provenance", b"x" * (100 if IS_CONTROL else 5000))
     exit_codes = [start_backup(cluster, directory=backup_directory).wait(120) for _ in range(2)]
-    if not os.path.exists(backup_directory + "/tree/result"):
+    if not glob.glob(backup_directory + "/backup-*/result"):
         return f"the runs exited with {exit_codes}, and the backup lacks the other file"
 
 

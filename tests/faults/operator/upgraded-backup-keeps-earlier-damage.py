@@ -2,7 +2,7 @@
 
 Trigger: the backup directory has no `source`, and `complete` names a snapshot although `tree` is empty, as after a
 SIGTERM for that script's mount. With --links, `tree` has a hard link that the project has separated, as after its full
-run. The first run of the new script fails in rsync, and two more succeed.
+run. The first run of shoal-backup fails in rsync, and two more succeed.
 
 With --control, `tree` is intact.
 """
@@ -11,8 +11,8 @@ import os
 import shutil
 import sys
 
-from harness import IS_CONTROL, TEST_DIRECTORY, LocalCluster, read_file, require, run_test, write_file
-from harness.backup import BACKUP_DIRECTORY, run_backup, start_backup
+from harness import IS_CONTROL, TEST_DIRECTORY, LocalCluster, require, run_test, write_file
+from harness.backup import BACKUP_DIRECTORY, get_latest_generation, get_latest_name, run_backup, start_backup
 from harness.trees import compare_trees, describe_tree
 
 TREE_DIRECTORY = BACKUP_DIRECTORY + "/tree"
@@ -37,6 +37,8 @@ def check_promise():
     os.chown(root + "/private", 2001, 2001)
     require(run_backup(cluster) == 0, "the first backup failed")
     os.unlink(BACKUP_DIRECTORY + "/source")
+    os.rename(get_latest_generation(), TREE_DIRECTORY)
+    os.rename(BACKUP_DIRECTORY + "/latest", BACKUP_DIRECTORY + "/complete")
     if not IS_CONTROL:
         damage_tree()
 
@@ -46,10 +48,10 @@ def check_promise():
     require(start_backup(cluster, wrapper_directory=wrapper_directory).wait(120) != 0, "the backup ran no rsync")
     for _ in range(2):
         require(run_backup(cluster) == 0, "a backup after the upgrade failed")
-    snapshot_name = read_file(BACKUP_DIRECTORY + "/complete").decode().strip()
+    snapshot_name = get_latest_name()
     view = cluster.mount_volume(options="project=/genomes,snapshot=" + snapshot_name)
-    actual, expected = describe_tree(TREE_DIRECTORY), describe_tree(view)
-    description = f"after two runs with exit code 0, tree has {len(actual)} of {len(expected)} paths"
+    actual, expected = describe_tree(get_latest_generation()), describe_tree(view)
+    description = f"after two runs with exit code 0, the backup has {len(actual)} of {len(expected)} paths"
     return compare_trees(description, actual, expected)
 
 
