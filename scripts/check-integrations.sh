@@ -36,16 +36,11 @@ for check; do
       extract_package "samba=$(dpkg-query --show --showformat='${Version}' samba-libs)"
       ;;
     s3)
-      test_names+=(s3-listing-omits-keys-during-outage s3-loses-upload s3-request-is-misinterpreted
-        concurrent-s3-uploads-destroy-object interrupted-s3-upload-deletes-object refused-s3-upload-deletes-protected-file
-        s3-upload-{changes-other-key{,.marker},overwrites-symlink-target,with-wrong-checksum-deletes-object}
+      test_names+=(s3-gateway-{refuses-changes,denies-keys-after-mount-dies,hides-change-of-mount,spins-after-change}
         s3-listing-{is-empty-after-rmdir,is-unsorted,never-ends{,.complete},omits-unreadable-directory{,.unsearchable}}
-        s3-gateway-{denies-keys-after-mount-dies,hides-change-of-mount,reports-{checksum,time}-of-upload}
-        s3-delete-{of-private-key-succeeds,removes-parent-directories}
-        s3-download-mixes-renamed-versions s3-rename-of-large-object-fails s3-gateway-spins-after-change
-        s3-download-has-etag-of-replaced-file{,.unconditional} s3-deleted-prefix-blocks-key{,.removed}
-        s3-upload-blocks-other-bucket s3-suffix-range-has-type-of-error
-        gateway-listing-omits-lost-file{,.bucket} s3-upload-ignores-headers{,.signed} s3-change-ignores-further-headers)
+        s3-listing-omits-keys-during-outage s3-request-is-misinterpreted s3-suffix-range-has-type-of-error
+        s3-download-{mixes-renamed-versions,has-etag-of-replaced-file{,.unconditional}}
+        gateway-listing-omits-lost-file{,.bucket})
       micromamba create --quiet --yes --prefix "$PREFIX/rclone" --override-channels --channel conda-forge rclone=1.73
       install_packages s3-gateway
       extract_package nginx

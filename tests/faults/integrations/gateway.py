@@ -1,4 +1,4 @@
-"""Starts the gateways as docs/gateways.md says, and has the scenario that both must pass."""
+"""Starts the gateways as docs/gateways.md says, and has the scenario that a writable one must pass."""
 import os
 import pathlib
 import re
@@ -64,13 +64,9 @@ def prepare_host(directory, served_path):
     run_command("mount", "--mkdir", "--bind", directory, served_path)
 
 
-def wait_for_port(port):
-    require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
-
-
 def start_server(command, port, **options):
     subprocess.Popen(command, stdin=subprocess.DEVNULL, **options)
-    wait_for_port(port)
+    require_within(lambda: run_command("ss", "-Hltn", f"sport = {port}").stdout, 120, f"port={port} is open")
 
 
 def start_samba(share_directory):
@@ -86,7 +82,7 @@ def start_samba(share_directory):
 
 
 def start_nginx():
-    """Gives nginx a file system of its own at NGINX_DIRECTORY, where it buffers uploads."""
+    """Gives nginx a file system of its own at NGINX_DIRECTORY."""
     require(shutil.which("nginx"), "nginx is not in PATH")
     for path in os.path.dirname(NGINX_DIRECTORY), NGINX_DIRECTORY, "/var/log", "/var/log/nginx", "/run":
         run_command("mount", "--mkdir", "-t", "tmpfs", "-o", "mode=755", "tmpfs", path)
@@ -97,34 +93,33 @@ def start_nginx():
     start_server(["nginx", "-e", "stderr", "-p", NGINX_DIRECTORY, "-c", config_path], 9000)
 
 
-def start_s3_gateway(bucket_parent, **rclone_variables):
+def start_s3_gateway(bucket_parent):
     # The user may lack access to the build directory.
     shutil.copy(require(shutil.which("rclone"), "rclone is not in PATH"), RCLONE)
     prepare_host(bucket_parent, "/mnt/shoal/buckets")
-    run_command("mount", "--mkdir", "-t", "tmpfs", "tmpfs", cache_directory := TEST_DIRECTORY + "/rclone-cache")
     write_file(RCLONE_CONFIG_PATH, read_documented_block("[shoal]").encode())
     command = ["sh", "-c", read_documented_block("export RCLONE_AUTH_KEY")]
-    environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent", TMPDIR=cache_directory)
-    start_server(command, 9001, user=USER_ID, group=USER_ID, env=environment | rclone_variables)
-    wait_for_port(9002)
+    environment = dict(PATH=TEST_DIRECTORY + os.pathsep + os.defpath, HOME="/nonexistent")
+    start_server(command, 9001, user=USER_ID, group=USER_ID, env=environment)
     start_nginx()
 
 
-def serve_empty_bucket(**rclone_variables):
+def serve_empty_bucket():
     """Starts a cluster and an S3 gateway with the bucket `runs`, and returns its path on a second mount."""
     cluster = LocalCluster(3)
     gateway_mount, bucket = mount_gateway_volume(cluster), cluster.mount_volume() + "/buckets/runs"
     os.makedirs(bucket)
     os.chown(bucket, USER_ID, USER_ID)
-    start_s3_gateway(gateway_mount + "/buckets", **rclone_variables)
+    start_s3_gateway(gateway_mount + "/buckets")
     return bucket
 
 
-def send_s3_request(key, *options, payload_hash="UNSIGNED-PAYLOAD", bucket="runs"):
+def send_s3_request(key, *options, payload_hash="UNSIGNED-PAYLOAD", bucket="runs", port=9000):
     """Returns (HTTP status, body) of one signed request to `bucket`. The status is 0 if curl fails."""
     command = ["env", "-i", "curl", "-s", "--path-as-is", "-w", "%{http_code}", "--aws-sigv4", "aws:amz:us-east-1:s3"]
     command += ["-u", "ACCESS_KEY:SECRET_KEY", "-H", "x-amz-content-sha256: " + payload_hash, *options]
-    result = subprocess.run([*command, f"http://127.0.0.1:9000/{bucket}/{key}"], stdout=subprocess.PIPE, timeout=120)
+    command.append(f"http://127.0.0.1:{port}/{bucket}/{key}")
+    result = subprocess.run(command, stdout=subprocess.PIPE, timeout=120)
     return 0 if result.returncode else int(result.stdout[-3:]), result.stdout[:-3]
 
 
