@@ -7,7 +7,7 @@ install(PROGRAMS packaging/mount.shoal DESTINATION sbin)
 # A remount without an fstab line takes the type from the kernel.
 install(PROGRAMS packaging/mount.shoal DESTINATION sbin RENAME mount.fuse.shoal)
 install(PROGRAMS packaging/mount.shoal DESTINATION sbin RENAME mount.fuseblk.shoal)
-install(PROGRAMS packaging/shoal-backup DESTINATION bin)
+install(PROGRAMS packaging/shoal-backup-project DESTINATION bin)
 install(PROGRAMS packaging/configure-updatedb DESTINATION share/shoal)
 # Not under share/doc, which minimal systems exclude.
 install(DIRECTORY examples/ packaging/configuration/ DESTINATION share/shoal/examples)

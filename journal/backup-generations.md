@@ -5,7 +5,7 @@ Two fixes tried to detect the restore, through [`/proc/*/fd`](bug-backup-erases-
 `backup-erases-restore-through-bind-mount.other-program` still lost files. A run between the loss and the start of the restore did too.
 
 **Decision.** A run adds a directory, and never changes, renames or removes an existing one. It then needs no knowledge of restores. Both detectors, the lock in `shoal cp`, the two renames and their recovery are deleted.
-The script became the program `shoal-backup` of the package, and its tests run that file.
+The script became the program `shoal-backup-project` of the package, and its tests run that file.
 
 | Rejected | Reason |
 |---|---|

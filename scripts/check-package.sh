@@ -46,7 +46,7 @@ check_documents() {
 }
 
 check_backup_program() {
-  [[ $("$prefix/bin/shoal-backup" 2>&1) == usage:* ]] || exit_with_error "the package lacks /usr/bin/shoal-backup"
+  [[ $("$prefix/bin/shoal-backup-project" 2>&1) == usage:* ]] || exit_with_error "the package lacks /usr/bin/shoal-backup-project"
 }
 
 check_example() {

@@ -15,7 +15,7 @@ check_format() {
 }
 
 check_scripts() {
-  list_files '*.sh' .ci/run packaging/{mount.shoal,shoal-backup} 'packaging/debian*/p*' | xargs -0 shellcheck --external-sources
+  list_files '*.sh' .ci/run packaging/{mount.shoal,shoal-backup-project} 'packaging/debian*/p*' | xargs -0 shellcheck --external-sources
 }
 
 check_python() {

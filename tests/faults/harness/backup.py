@@ -1,4 +1,4 @@
-"""Runs packaging/shoal-backup."""
+"""Runs packaging/shoal-backup-project."""
 import os
 import subprocess
 
@@ -6,7 +6,7 @@ from . import SHOAL, TEST_DIRECTORY, read_file
 from .processes import SUITE_DIRECTORY
 
 BACKUP_DIRECTORY = TEST_DIRECTORY + "/backup"
-PROGRAM_PATH = SUITE_DIRECTORY / "../../packaging/shoal-backup"
+PROGRAM_PATH = SUITE_DIRECTORY / "../../packaging/shoal-backup-project"
 
 
 def start_backup(cluster, project="/genomes", directory=BACKUP_DIRECTORY, client_config=None, wrapper_directory=None,

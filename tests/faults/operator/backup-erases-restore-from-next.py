@@ -1,4 +1,4 @@
-"""A run of shoal-backup is killed once it has renamed its generation, before `latest` names that. The next run starts
+"""A backup is killed once it has renamed its generation, before `latest` names that. The next run starts
 during a restore from that generation, which must complete. With --control, the run is killed one rename later.
 """
 # Properties: seconds=50

@@ -1,4 +1,4 @@
-"""A file's name ends with a Latin-1 letter, and shoal-backup runs in a UTF-8 locale. The next file of
+"""A file's name ends with a Latin-1 letter, and shoal-backup-project runs in a UTF-8 locale. The next file of
 the diff is replaced by one of the same size and modification time. The backup must equal the project after each run.
 With --control, the name ends with an ASCII letter. With --link, a hard link is replaced by a private copy instead.
 """

@@ -1,4 +1,4 @@
-"""No snapshot has the files that a recovery has named in /lost+found for a project, so shoal-backup
+"""No snapshot has the files that a recovery has named in /lost+found for a project, so shoal-backup-project
 must fail while such a directory has entries. It must still save the project. With --control, the directories are empty.
 """
 # Properties: seconds=30

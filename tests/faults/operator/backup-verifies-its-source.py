@@ -1,4 +1,4 @@
-"""shoal-backup copies `/`, and refuses another project until the file `source` is removed or empty. The earlier
+"""shoal-backup-project copies `/`, and refuses another project until the file `source` is removed or empty. The earlier
 generations stay.
 """
 # Properties: seconds=30

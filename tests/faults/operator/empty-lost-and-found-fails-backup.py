@@ -1,4 +1,4 @@
-"""shoal-backup must exit with 0 if it has saved the project and no recovery has left a file in /lost+found.
+"""shoal-backup-project must exit with 0 if it has saved the project and no recovery has left a file in /lost+found.
 
 Trigger: the backup's credential has root squash, and /lost+found exists with mode 0700 and is empty, as after any
 recovery whose entries were moved out. With --similar, the credential is a plain one, and a user's directory

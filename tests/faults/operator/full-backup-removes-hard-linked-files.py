@@ -1,4 +1,4 @@
-"""The volume fails during a full run of shoal-backup. The backup must keep its files with several
+"""The volume fails during a full run of shoal-backup-project. The backup must keep its files with several
 links. With --control, they are separate files. With --renamed, they are too, but their directories have been renamed,
 and the run is incremental.
 """

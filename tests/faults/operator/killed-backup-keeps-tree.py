@@ -1,4 +1,4 @@
-"""Each command of shoal-backup is killed in turn, at its start or once it has done its work. rsync is
+"""Each command of shoal-backup-project is killed in turn, at its start or once it has done its work. rsync is
 also run after the death of the snapshot's mount. Each generation must equal its snapshot, `latest` must name one,
 and the next run must succeed. With --full, the base snapshot is unknown, so all content is compared.
 """

@@ -1,4 +1,4 @@
-"""shoal-backup succeeds for a project in which a user has created a path of over 4,096 bytes.
+"""shoal-backup-project succeeds for a project in which a user has created a path of over 4,096 bytes.
 
 Promise: the latest generation equals the snapshot.
 

@@ -1,4 +1,4 @@
-"""shoal-backup must exit with 0 for an intact project while /lost+found has no entry.
+"""shoal-backup-project must exit with 0 for an intact project while /lost+found has no entry.
 
 Trigger: a revival has lost an unrelated directory whose name is in the volume's root. With --control, it has lost none.
 """

@@ -1,4 +1,4 @@
-"""shoal-backup applies `shoal snapshot diff` to a backup, which must then equal the next snapshot,
+"""shoal-backup-project applies `shoal snapshot diff` to a backup, which must then equal the next snapshot,
 after seeded random changes. Its restore must too. SHOAL_TEST_SEED selects other changes.
 """
 # Properties: seconds=170 cores=2

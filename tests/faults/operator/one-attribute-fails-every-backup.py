@@ -1,4 +1,4 @@
-"""One readable file within the volume's limits must not keep shoal-backup from saving the other files.
+"""One readable file within the volume's limits must not keep shoal-backup-project from saving the other files.
 
 Trigger: the backup is on ext4, and a file has an extended attribute of 5,000 bytes. With --xfs, it is on XFS, and a
 symbolic link has a target of 1,200 bytes. With --control, both have 100 bytes.

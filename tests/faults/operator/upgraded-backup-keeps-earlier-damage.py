@@ -2,7 +2,7 @@
 
 Trigger: the backup directory has no `source`, and `complete` names a snapshot although `tree` is empty, as after a
 SIGTERM for that script's mount. With --links, `tree` has a hard link that the project has separated, as after its full
-run. The first run of shoal-backup fails in rsync, and two more succeed.
+run. The first run of shoal-backup-project fails in rsync, and two more succeed.
 
 With --control, `tree` is intact.
 """
