@@ -37,6 +37,7 @@ While other requests arrive, scans get a third of the event loop's time. If seve
 | Part | Bound |
 |---|---|
 | Caches and write buffers | `memory` |
+| The key filter | 2 bytes a key of the index, up to `key_filter_memory`. While it grows, the old one exists too |
 | Admitted content | 1.25 times the budget with the reserves, plus one transfer for each class |
 | Log entries in flight to followers | 16 MiB for each, mostly the same memory as the admitted content |
 | A connection | About 25 KiB, plus up to 16 KiB of unadmitted content and about 3 KiB for each request in progress |

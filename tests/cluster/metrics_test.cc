@@ -77,6 +77,7 @@ TEST_F(NodeMetricsTest, ReportRequestsReplicationAndCapacity) {
   EXPECT_GT(samples.at(R"(shoal_server_request_duration_seconds_sum{operation="execute"})"), 0);
   EXPECT_GE(samples.at("shoal_elections_total"), 2);
   EXPECT_GT(samples.at("shoal_log_syncs_total"), 0);
+  EXPECT_GT(samples.at("shoal_key_filter_bytes"), 0);
   EXPECT_EQ(samples.at("shoal_server_stale_layout_refusals_total"), 0);
   EXPECT_EQ(samples.at(R"(shoal_cluster_servers{alive="true",state="member"})"), 3);
   EXPECT_EQ(samples.at("shoal_cluster_rebalance_backlog_slots"), 0);

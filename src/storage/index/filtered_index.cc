@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 #include <mutex>
+#include <thread>
+#include <utility>
 #include <vector>
 
 #include "base/common/hash.h"
@@ -11,29 +13,33 @@
 namespace shoal::storage {
 namespace {
 
-// Keys for each 64-bit word of a filter: when it is new, when it is due for a rebuild, and when it is
-// useless.
-constexpr std::uint64_t kInitialKeysPerWord = 1;
+// Keys for each 64-bit word of a filter: when it is new, and when it is due for a rebuild.
+constexpr std::uint64_t kInitialKeysPerWord = 4;
 constexpr std::uint64_t kFullKeysPerWord = 8;
-constexpr std::uint64_t kMaxKeysPerWord = 16;
-constexpr std::uint64_t kMinWordCount = 1024;
-// The first filter has this fraction of the maximum size, so that two rebuilds reach that size.
-constexpr std::uint64_t kFirstFilterDivisor = 64;
-constexpr std::size_t kScannedKeysPerWrittenKey = 8;
-constexpr std::size_t kMaxScannedKeyCount = 65536;  // For each batch.
+constexpr std::uint64_t kMinWordCount = 16384;
+// The hash has 32 bits for the index of a word.
+constexpr std::uint64_t kMaxWordCount = std::uint64_t{1} << 32U;
+// A scan keeps the tables that it reads on the disk, even after their compaction.
+constexpr std::uint64_t kKeysPerScan = 65536;
 
-// A Bloom filter that sets four bits of one word for each key. One thread adds while others read.
+// A Bloom filter that sets four bits of one word for each key. Any thread may add or read.
 class KeyFilter {
  public:
-  explicit KeyFilter(std::uint64_t word_count) : words_(word_count) {}
+  KeyFilter(std::uint64_t word_count, KeyFilterStatistics& statistics)
+      : words_(word_count), statistics_(statistics) {
+    statistics_.byte_count += std::span(words_).size_bytes();
+  }
+  KeyFilter(const KeyFilter&) = delete;
+  KeyFilter& operator=(const KeyFilter&) = delete;
+  ~KeyFilter() { statistics_.byte_count -= std::span(words_).size_bytes(); }
 
-  void add_key(std::string_view key) {
+  // Returns false if the filter already matched `key`, as it does after an overwrite.
+  bool add_key(std::string_view key) {
     const std::uint64_t hash = hash_bytes(key);
     std::atomic<std::uint64_t>& word = words_[get_word_index(hash)];
-    const std::uint64_t bits = word.load(std::memory_order_relaxed);
-    if ((bits | get_mask(hash)) == bits) return;
-    word.store(bits | get_mask(hash), std::memory_order_relaxed);
-    ++key_count_;
+    if ((get_mask(hash) & ~word.load(std::memory_order_relaxed)) == 0) return false;
+    word.fetch_or(get_mask(hash), std::memory_order_relaxed);
+    return true;
   }
 
   [[nodiscard]] bool may_contain(std::string_view key) const {
@@ -42,8 +48,6 @@ class KeyFilter {
   }
 
   [[nodiscard]] std::uint64_t get_word_count() const { return words_.size(); }
-  // Approximate: a key that was already a false positive is not counted.
-  [[nodiscard]] std::uint64_t get_key_count() const { return key_count_; }
 
  private:
   [[nodiscard]] std::size_t get_word_index(std::uint64_t hash) const {
@@ -57,7 +61,7 @@ class KeyFilter {
   }
 
   std::vector<std::atomic<std::uint64_t>> words_;
-  std::uint64_t key_count_ = 0;
+  KeyFilterStatistics& statistics_;
 };
 
 // The engine's local keys are rarely read one by one, so the filter leaves them out.
@@ -65,10 +69,19 @@ bool is_filtered(std::string_view key) { return key < kFirstLocalKey; }
 
 class FilteredIndex final : public Index {
  public:
-  FilteredIndex(std::shared_ptr<Index> index, std::uint64_t max_filter_bytes)
+  FilteredIndex(std::shared_ptr<Index> index, std::uint64_t estimated_key_count, KeyFilterOptions options)
       : index_(std::move(index)),
-        max_word_count_(std::max(kMinWordCount, max_filter_bytes / sizeof(std::uint64_t))) {
-    start_rebuild(max_word_count_ / kFirstFilterDivisor * kInitialKeysPerWord);
+        statistics_(std::move(options.statistics)),
+        max_word_count_(std::clamp(options.max_bytes / sizeof(std::uint64_t), kMinWordCount, kMaxWordCount)) {
+    ++statistics_->loading_count;
+    start_build(estimated_key_count);
+  }
+  FilteredIndex(const FilteredIndex&) = delete;
+  FilteredIndex& operator=(const FilteredIndex&) = delete;
+  ~FilteredIndex() override {
+    builder_ = {};
+    set_key_count(0);
+    if (!filter_) --statistics_->loading_count;
   }
 
   Result<std::optional<std::string>> get(std::string_view key) override {
@@ -84,23 +97,34 @@ class FilteredIndex final : public Index {
   [[nodiscard]] std::uint64_t get_miss_count() const override { return index_->get_miss_count(); }
 
   Status write(std::span<const IndexWrite> batch) override {
+    std::unique_lock lock(mutex_);
+    SHOAL_TRY(build_status_);
+    // The builder may replace filter_ meanwhile.
+    const std::shared_ptr<KeyFilter> filter = filter_;
+    const std::shared_ptr<KeyFilter> next_filter = next_filter_;
+    lock.unlock();
+    std::uint64_t new_key_count = 0;
+    std::uint64_t removed_key_count = 0;
     for (const IndexWrite& write : batch) {
-      if (!write.value || !is_filtered(write.key)) continue;
-      if (filter_) filter_->add_key(write.key);
-      if (next_filter_) next_filter_->add_key(write.key);
+      if (!is_filtered(write.key)) continue;
+      if (!write.value) {
+        ++removed_key_count;
+        continue;
+      }
+      if (filter && filter->add_key(write.key)) ++new_key_count;
+      if (next_filter) next_filter->add_key(write.key);
     }
     SHOAL_TRY(index_->write(batch));
-    if (filter_ && !next_filter_ && filter_->get_key_count() > filter_->get_word_count() * kFullKeysPerWord) {
-      written_key_count_ += batch.size();
-      // A filter of the maximum size may be full when it is new. It then waits for as many writes as its
-      // rebuild reads.
-      if (filter_->get_word_count() < max_word_count_ || written_key_count_ > scanned_key_count_) {
-        start_rebuild(filter_->get_key_count());
-      }
-    }
-    return next_filter_
-               ? continue_rebuild(std::min(kMaxScannedKeyCount, batch.size() * kScannedKeysPerWrittenKey))
-               : Status();
+    lock.lock();
+    set_key_count(key_count_ + new_key_count);
+    removed_key_count_ += removed_key_count;
+    // A key that is written again after its removal counts as new only once.
+    const std::uint64_t live_key_count =
+        std::max(scanned_key_count_, key_count_ - std::min(key_count_, removed_key_count_));
+    const bool is_rebuild_due = filter_ && !next_filter_ && key_count_ > max_key_count_;
+    lock.unlock();
+    if (is_rebuild_due) start_build(live_key_count);
+    return {};
   }
 
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
@@ -121,64 +145,78 @@ class FilteredIndex final : public Index {
     return !filter_ || filter_->may_contain(key);
   }
 
-  void start_rebuild(std::uint64_t expected_key_count) {
-    next_filter_ = std::make_unique<KeyFilter>(
-        std::clamp(expected_key_count / kInitialKeysPerWord, kMinWordCount, max_word_count_));
-    next_scan_key_.clear();
-    scanned_key_count_ = 0;
-    written_key_count_ = 0;
-  }
-
-  Status continue_rebuild(std::size_t max_key_count) {
-    const std::uint64_t end_count = scanned_key_count_ + max_key_count;
-    bool is_complete = true;
-    const std::string first_key = next_scan_key_;
-    // A snapshot's scan does not evict the block cache.
-    SHOAL_TRY(index_->create_snapshot()->scan(first_key, kFirstLocalKey,
-                                              [&](std::string_view key, std::string_view) {
-                                                if (scanned_key_count_ == end_count) {
-                                                  next_scan_key_ = key;
-                                                  is_complete = false;
-                                                  return false;
-                                                }
-                                                next_filter_->add_key(key);
-                                                ++scanned_key_count_;
-                                                return true;
-                                              }));
-    if (scanned_key_count_ > max_word_count_ * kMaxKeysPerWord) {
-      next_filter_.reset();
-      install_next_filter();
-    } else if (scanned_key_count_ > next_filter_->get_word_count() * kMaxKeysPerWord) {
-      start_rebuild(scanned_key_count_);
-    } else if (is_complete) {
-      install_next_filter();
-    }
-    return {};
-  }
-
-  void install_next_filter() {
+  // No write may be in progress. A key is then either in the index before the scan, or added by its write.
+  void start_build(std::uint64_t estimated_key_count) {
+    const auto filter = std::make_shared<KeyFilter>(
+        std::clamp(estimated_key_count / kInitialKeysPerWord, kMinWordCount, max_word_count_), *statistics_);
     {
       const std::scoped_lock lock(mutex_);
-      filter_.swap(next_filter_);
+      next_filter_ = filter;
     }
-    next_filter_.reset();
+    builder_ = std::jthread([this, filter](const std::stop_token& token) { build_filter(*filter, token); });
   }
 
-  std::shared_ptr<Index> index_;
+  void build_filter(KeyFilter& filter, const std::stop_token& token) {
+    std::uint64_t key_count = 0;
+    Status status;
+    for (std::optional<std::string> next_key = ""; next_key && status;) {
+      if (token.stop_requested()) return;
+      const std::string first_key = *std::exchange(next_key, std::nullopt);
+      const std::uint64_t end_count = key_count + kKeysPerScan;
+      const auto add_key = [&](std::string_view key, std::string_view /*value*/) {
+        if (key_count == end_count) {
+          next_key = key;
+          return false;
+        }
+        filter.add_key(key);
+        ++key_count;
+        return true;
+      };
+      // A snapshot's scan does not evict the block cache.
+      status = index_->create_snapshot()->scan(first_key, kFirstLocalKey, add_key);
+    }
+    finish_build(std::move(status), key_count);
+  }
+
+  void finish_build(Status status, std::uint64_t key_count) {
+    std::shared_ptr<KeyFilter> previous_filter;  // Freed without the lock.
+    const std::scoped_lock lock(mutex_);
+    build_status_ = std::move(status);
+    if (!build_status_) return;
+    previous_filter = std::exchange(filter_, std::exchange(next_filter_, nullptr));
+    set_key_count(key_count);
+    scanned_key_count_ = key_count;
+    removed_key_count_ = 0;
+    max_key_count_ = filter_->get_word_count() * kFullKeysPerWord;
+    // A filter of the maximum size may be full when it is new. Its rebuild only drops the removed keys.
+    if (filter_->get_word_count() == max_word_count_)
+      max_key_count_ = std::max(max_key_count_, 2 * key_count);
+    if (!previous_filter) --statistics_->loading_count;
+  }
+
+  void set_key_count(std::uint64_t key_count) {
+    statistics_->key_count += key_count - std::exchange(key_count_, key_count);
+  }
+
+  const std::shared_ptr<Index> index_;
+  const std::shared_ptr<KeyFilterStatistics> statistics_;
   const std::uint64_t max_word_count_;
-  std::mutex mutex_;                   // Orders the writer's replacement of filter_ with readers.
-  std::unique_ptr<KeyFilter> filter_;  // Holds every key of the index. Null while there is no such filter.
-  // Only the writer uses the rest. next_filter_ holds every key before next_scan_key_.
-  std::unique_ptr<KeyFilter> next_filter_;
-  std::string next_scan_key_;
-  std::uint64_t scanned_key_count_ = 0;
-  std::uint64_t written_key_count_ = 0;  // Since filter_ became full.
+  std::mutex mutex_;                        // Guards the rest, except builder_.
+  std::shared_ptr<KeyFilter> filter_;       // Holds every key of the index. Null until the first build ends.
+  std::shared_ptr<KeyFilter> next_filter_;  // Null unless a build has started and not succeeded.
+  std::uint64_t key_count_ = 0;             // Of filter_.
+  std::uint64_t max_key_count_ = 0;         // A greater key_count_ starts a rebuild.
+  std::uint64_t scanned_key_count_ = 0;     // By the last build.
+  std::uint64_t removed_key_count_ = 0;     // Since then.
+  Status build_status_;
+  std::jthread builder_;
 };
 
 }  // namespace
 
-std::shared_ptr<Index> create_filtered_index(std::shared_ptr<Index> index, std::uint64_t max_filter_bytes) {
-  return std::make_shared<FilteredIndex>(std::move(index), max_filter_bytes);
+std::shared_ptr<Index> create_filtered_index(std::shared_ptr<Index> index, std::uint64_t estimated_key_count,
+                                             KeyFilterOptions options) {
+  return std::make_shared<FilteredIndex>(std::move(index), estimated_key_count, std::move(options));
 }
 
 }  // namespace shoal::storage

@@ -89,7 +89,9 @@ Status run_node(const NodeSettings& settings, Options options) {
   loop.set_termination_handler([&loop] { loop.stop(); });
   // The index and the engine's own caches share the memory setting equally.
   options.storage.memory_bytes = settings.memory / 2;
-  const auto index_factory = create_rocksdb_index_factory(settings.data_directory, settings.memory / 2);
+  const storage::KeyFilterOptions filter_options{.max_bytes = settings.key_filter_memory};
+  const auto index_factory =
+      create_rocksdb_index_factory(settings.data_directory, settings.memory / 2, filter_options);
   const auto open_disk = [&] { return LocalDisk::open(loop, settings.data_directory); };
   SHOAL_ASSIGN(const auto disk, wait_for_release(ErrorCode::kWouldBlock, open_disk));
   SHOAL_TRY(check_file_system_journal(settings.data_directory));
@@ -123,8 +125,9 @@ Status run_node(const NodeSettings& settings, Options options) {
   options.replica.sample_loop_usage = [&loop] { return sample_loop_usage(loop); };
   SHOAL_ASSIGN(const auto server, Server::open(loop, *disk, *index_factory, transport, std::move(options)));
   revocations.start_polling([&server] { return list_revocation_peers(*server); });
-  const auto collect_metrics = [&server, &transport](MetricSnapshot& snapshot) {
+  const auto collect_metrics = [&](MetricSnapshot& snapshot) {
     collect_node_metrics(*server, snapshot);
+    collect_key_filter_metrics(*filter_options.statistics, snapshot);
     collect_admission_metrics(transport.get_admission_statistics(), snapshot);
   };
   SHOAL_ASSIGN(const auto metrics, MetricsEndpoint::open(loop, settings.metrics_address, collect_metrics));

@@ -167,6 +167,15 @@ void collect_node_metrics(const ConfigServer& server, MetricSnapshot& snapshot) 
   }
 }
 
+void collect_key_filter_metrics(const storage::KeyFilterStatistics& statistics, MetricSnapshot& snapshot) {
+  snapshot.add_gauge("shoal_key_filter_bytes", "Memory of the filter of the index's keys",
+                     statistics.byte_count.load());
+  snapshot.add_gauge("shoal_key_filter_keys", "Keys in that filter, including removed ones",
+                     statistics.key_count.load());
+  snapshot.add_gauge("shoal_key_filter_is_loading", "1 from the start until that filter is complete",
+                     statistics.loading_count > 0);
+}
+
 void collect_admission_metrics(const AdmissionStatistics& statistics, MetricSnapshot& snapshot) {
   snapshot.add_gauge("shoal_admission_budget_bytes", "Budget for the file content of requests and replies",
                      statistics.budget_bytes);

@@ -33,6 +33,7 @@ Status load_node_settings(const std::filesystem::path& path, NodeKind kind, Node
     reader.read_string("name", settings.name);
     reader.read_string("failure_domain", settings.failure_domain);
     reader.read_size("capacity", settings.capacity);
+    reader.read_size("key_filter_memory", settings.key_filter_memory);
     reader.read_size("scrub_rate", settings.scrub_rate);
     reader.read_duration("scrub_interval", settings.scrub_interval);
   } else {
@@ -134,6 +135,8 @@ void add_node_options(CLI::App& command, NodeKind kind, NodeSettings& settings) 
                        "The members of a set are in different domains; default: the host name");
     add_size_option(command, "--capacity", settings.capacity,
                     "Disk space to use; default: the whole file system");
+    add_size_option(command, "--key-filter-memory", settings.key_filter_memory,
+                    "Limit on the filter of the index's keys, in addition to --memory");
     add_size_option(command, "--scrub-rate", settings.scrub_rate,
                     "Bytes that the background scrub reads per second");
     add_duration_option(command, "--scrub-interval", settings.scrub_interval,
@@ -161,6 +164,7 @@ Result<NodeSettings> complete_node_settings(NodeKind kind, NodeSettings settings
   SHOAL_TRY(check_config_servers(kind, settings));
   SHOAL_TRY(check_node_memory(settings.memory));
   if (settings.capacity != 0) SHOAL_TRY(check_minimum_size("capacity", settings.capacity, kMinSize));
+  SHOAL_TRY(check_minimum_size("key_filter_memory", settings.key_filter_memory, kMinSize));
   SHOAL_TRY(check_minimum_size("scrub_rate", settings.scrub_rate, kMinSize));
   if (settings.scrub_interval < kMinScrubInterval) {
     return make_error(ErrorCode::kInvalidArgument, "scrub_interval={} is below the minimum of {}",

@@ -10,6 +10,7 @@
 #include "base/runtime/spinner.h"
 #include "control/config/controller_options.h"
 #include "rpc/transport.h"
+#include "storage/index/filtered_index.h"
 #include "storage/storage_options.h"
 
 namespace shoal {
@@ -34,6 +35,7 @@ struct NodeSettings {
   std::string name;            // Empty: `advertise`.
   std::string failure_domain;  // Empty: the host name.
   std::uint64_t capacity = 0;
+  std::uint64_t key_filter_memory = storage::KeyFilterOptions().max_bytes;
   std::uint64_t scrub_rate = StorageOptions().scrub_bytes_per_second;
   Duration scrub_interval = StorageOptions().scrub_interval;
 
