@@ -6,8 +6,6 @@
 namespace shoal::fsck {
 namespace {
 
-constexpr std::size_t kMaxConcurrentSetCount = 32;
-
 // A snapshot that has expired meanwhile, or that lacks the file, needs none of its blobs.
 Task<Result<bool>> is_confirmed(Router& router, const pb::HistoryFault& fault) {
   if (fault.inode_id() == 0) co_return true;
@@ -41,9 +39,7 @@ Task<Status> check_history(Router& router, FsckReport& report) {
   std::vector<Task<Status>> checks;
   for (const SetId set_id : router.get_layout().list_current_sets())
     checks.push_back(check_set(router, set_id, report));
-  for (const Status& status :
-       co_await await_all(router.get_loop(), std::move(checks), kMaxConcurrentSetCount))
-    SHOAL_CO_TRY(status);
+  for (const Status& status : co_await await_all(router.get_loop(), std::move(checks))) SHOAL_CO_TRY(status);
   co_return {};
 }
 

@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kProbeTimeout = 2s;
 // A scrub reads a whole disk. The transport notices a dead server long before this.
 constexpr Duration kComparisonTimeout = 7 * 24h;
-constexpr std::size_t kMaxConcurrentGroupCount = 64;
 
 struct GroupResult {
   std::vector<Fault> faults;
@@ -108,7 +107,7 @@ Task<> check_replicas(Transport& transport, std::vector<ReplicaGroup> groups, Fs
   comparisons.reserve(groups.size());
   for (const ReplicaGroup& group : groups)
     comparisons.push_back(compare_group(transport, group, options, report));
-  auto results = co_await await_all(transport.get_loop(), std::move(comparisons), kMaxConcurrentGroupCount);
+  auto results = co_await await_all(transport.get_loop(), std::move(comparisons));
   for (GroupResult& result : results) {
     report.unrepairable_blob_keys.merge(result.unrepairable_blob_keys);
     for (Fault& fault : result.faults) report.add_fault(std::move(fault));

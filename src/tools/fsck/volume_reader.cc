@@ -7,8 +7,6 @@
 namespace shoal::fsck {
 namespace {
 
-constexpr std::size_t kMaxConcurrentSetCount = 32;
-
 std::vector<SetId> list_sets(const VolumeLayout& layout) {
   std::vector<SetId> set_ids;
   for (const auto& [set_id, replica_set] : layout.get_sets()) {
@@ -104,7 +102,7 @@ Task<Result<bool>> continue_scan(Router& router, std::uint32_t page_size, PageHa
     std::string& next_key = next_keys.try_emplace(set_id, make_key(tables.front())).first->second;
     scans.push_back(scan_set(router, set_id, page_size, handle_page, tables, next_key, deadline));
   }
-  const auto statuses = co_await await_all(router.get_loop(), std::move(scans), kMaxConcurrentSetCount);
+  const auto statuses = co_await await_all(router.get_loop(), std::move(scans));
   for (const Status& status : statuses) SHOAL_CO_TRY(status);
   co_return std::ranges::all_of(set_ids, [&next_keys](SetId set_id) { return next_keys.at(set_id).empty(); });
 }
