@@ -85,5 +85,15 @@ The mount polls only after an immediate reply, when its last 8 requests came fro
 | A guard can have 512 slots | `fs.aio-max-nr` then admits 127 mounts | 16 events, which grow to 64 and 256 |
 | The flag alone proves that the guard covers a reply | The process can stop between the check of the lease and the read of the flag | The clock is read after the flag |
 
-A mount that cannot see all callers could mark each granted directory as a possible mount point. That is exact, but every remote rename would then take the slow path in every container,
-and a racing lookup would get `EINTR`. So such a mount grants nothing for its root, and nothing at all once it has seen such a caller.
+## Callers that `/proc` does not show
+
+The mount learns from a LOOKUP that such a caller may work in a directory, or have a mount on it. A walk that the kernel answers sends none.
+
+| For a mount in its own PID namespace | Verdict |
+|---|---|
+| Treat each granted directory as a mount point of such a caller | Exact, but a lookup that races with a remote rename then gives `EINTR` to ordinary callers. 2 of 66 fault tests failed that way |
+| No grant for the root, and none at all after the first such caller | Misses a caller that starts at a bind mount, a passed descriptor or `/proc/PID/cwd` |
+| Attribute timeouts without entry timeouts | Rejected on paper: each LOOKUP drops the attributes and the ACL, so it saves nothing |
+| **No grants, unless the option `visible_callers` rules such callers out** | Exact. Without the option, each directory of a path costs a request, as in 0.5.0 |
+
+If the mount is killed together with its watchdog, nothing can send a notification. Attribute timeouts end within their lease, and every request fails. Only `fgetxattr` of a cached ACL still answers.

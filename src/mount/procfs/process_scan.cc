@@ -165,11 +165,10 @@ bool has_visible_mounts(pid_t thread_id, uid_t uid) {
           ::access(make_thread_file_path(thread_id, "mountinfo").c_str(), R_OK) == 0);
 }
 
-bool are_all_callers_visible() {
+bool are_all_callers_visible(bool allows_other_users) {
   constexpr ino_t kInitialNamespaceId = 0xEFFFFFFC;  // The kernel's PROC_PID_INIT_INO.
-  static const bool kAreVisible = ::geteuid() == 0 && is_visible_in_proc(::getpid()) &&
-                                  read_cached_status("/proc/self/ns/pid").stx_ino == kInitialNamespaceId;
-  return kAreVisible;
+  return (::geteuid() == 0 || !allows_other_users) && is_visible_in_proc(::getpid()) &&
+         read_cached_status("/proc/self/ns/pid").stx_ino == kInitialNamespaceId;
 }
 
 }  // namespace shoal

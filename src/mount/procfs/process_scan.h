@@ -37,7 +37,8 @@ std::vector<std::filesystem::path> parse_mount_points(std::istream& text, dev_t 
 
 // False if a scan cannot read the mounts of a request's caller.
 bool has_visible_mounts(pid_t thread_id, uid_t uid);
-// True if that holds for every possible caller: the mount runs as root in the first PID namespace.
-bool are_all_callers_visible();
+// True if that holds for every possible caller: the mount runs in the first PID namespace, and as root if it
+// serves other users.
+bool are_all_callers_visible(bool allows_other_users);
 
 }  // namespace shoal

@@ -34,6 +34,8 @@ class Mount:
         self.name, self.path, self.group_id = name, f"{TEST_DIRECTORY}/{name}", group_id
         self.filter_table = f"inet mount{group_id}"
         os.makedirs(self.path, exist_ok=True)
+        if "unshare" not in prefix:  # The test's PID namespace has every caller, as a host's does.
+            options += ",visible_callers"
         command = [*prefix, SHOAL, "mount", "-f", "--config", config_path, "-o", options, self.path]
         with open(self.path + ".log", "a") as output:
             group = group_id if "allow_other" in options else None
