@@ -182,7 +182,7 @@ A process can keep working in a directory that another client renames.
 The rename, or a removal, waits for the mounts that have used the directory in the last 45 s. That takes some tens of milliseconds, and at most 1.5 s.
 It reaches them through the [proxies](caching.md#lease-proxies) that have read the directory, or through every set if its leader has changed since it became shared.
 A rename to another parent also asks them before its commit, and queues behind their renames if they have a working directory in it.
-Each of them reads `/proc` to find its host's working directories and mount points. A mount that has used a directory in the last 15 s also does that once, for every thread.
+From Linux 6.18, each of them first lets its kernel evict the directory, which proves that no process uses it. If that fails, it reads `/proc` to find its host's working directories and mount points. A mount that has used a directory in the last 15 s also does that once, for every thread.
 
 A call relative to a directory whose parent has changed waits until the mount has followed the rename. `chdir` and `fchdir` verify the whole path. Other renames and outages delay it, for at most `request_timeout`. If a process on the host already works in or below the directory, a set that is down delays it by only 2 s, and its part of the path stays as last verified.
 

@@ -128,6 +128,29 @@ std::vector<NodeId> NodeTable::list_path_nodes(NodeId node_id) const {
   return node_ids;
 }
 
+void NodeTable::record_child(NodeId directory, NodeId child) {
+  const auto parent = directories_.find(directory);
+  if (parent == directories_.end()) return;
+  std::vector<NodeId>& children = parent->second.children;
+  if (children.size() < kMaxChildCount && std::ranges::find(children, child) == children.end())
+    children.push_back(child);
+}
+
+std::vector<NodeId> NodeTable::list_tree_nodes(NodeId directory, std::size_t max_count) const {
+  std::vector<NodeId> node_ids{directory};
+  for (std::size_t index = 0; index < node_ids.size(); ++index) {
+    const auto parent = directories_.find(node_ids[index]);
+    if (parent == directories_.end()) continue;
+    if (parent->second.children.size() == kMaxChildCount) return {};
+    std::ranges::copy_if(parent->second.children, std::back_inserter(node_ids), [&](NodeId child) {
+      return is_directory_node(child) ? get_location(child).parent == parent->first : nodes_.contains(child);
+    });
+    if (node_ids.size() > max_count) return {};
+  }
+  std::ranges::reverse(node_ids);
+  return node_ids;
+}
+
 std::optional<Attributes> NodeTable::find_attributes(NodeId node_id) const {
   const auto directory = directories_.find(node_id);
   return directory == directories_.end() ? std::nullopt : std::optional(directory->second.attributes);
@@ -155,6 +178,7 @@ void NodeTable::set_location(NodeId node_id, const NodeLocation& location) {
   if (directory->second.location != location) {
     clear_location(node_id);
     directory->second.location = location;
+    record_child(location.parent, node_id);
   }
   if (nodes_.at(node_id).is_temporary) return drop_entry(location);
   directories_by_location_[location] = node_id;

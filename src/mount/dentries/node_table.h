@@ -143,6 +143,11 @@ class NodeTable {
   [[nodiscard]] std::optional<std::vector<std::string>> find_path(NodeId node_id) const;
   // Returns a directory node and its known ancestors, without the root.
   [[nodiscard]] std::vector<NodeId> list_path_nodes(NodeId node_id) const;
+  // For a reply that gives `child` a dentry in `directory`.
+  void record_child(NodeId directory, NodeId child);
+  // Returns the directory and the nodes that have had a dentry below it, each before its parent. The result
+  // is empty if they may exceed `max_count`.
+  [[nodiscard]] std::vector<NodeId> list_tree_nodes(NodeId directory, std::size_t max_count) const;
   // The attributes that the kernel last received for a directory node.
   [[nodiscard]] std::optional<Attributes> find_attributes(NodeId node_id) const;
   // The same for any node but a regular file.
@@ -163,7 +168,11 @@ class NodeTable {
   struct Directory {
     Attributes attributes;
     NodeLocation location;
+    // It is incomplete once it has kMaxChildCount nodes. They may have moved or been forgotten.
+    std::vector<NodeId> children;
   };
+
+  static constexpr std::size_t kMaxChildCount = 256;
 
   NodeId last_directory_id_ = kDirectoryBit;
   NodeId last_alias_id_ = kAliasBit;

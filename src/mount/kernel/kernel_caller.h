@@ -59,6 +59,8 @@ class KernelCaller {
   [[nodiscard]] bool can_expire_entries() const {
     return features_.has_flag(FUSE_HAS_EXPIRE_ONLY) && features_.protocol_minor >= 39;
   }
+  // Linux 6.18 has protocol 7.45.
+  [[nodiscard]] bool can_prune_nodes() const { return features_.protocol_minor >= 45; }
   // False once the connection is aborted, or the mount has stopped reading requests.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] int get_device() const { return device_.get(); }
@@ -98,6 +100,9 @@ class KernelCaller {
   Task<int> expire_entry(std::uint64_t directory_id, std::string name);
   // Removes the dentry from the tree, and detaches the mounts below it. Waits for the directory's lock.
   Task<> unhash_entry(std::uint64_t directory_id, std::string name);
+  // Evicts the unreferenced dentries of the nodes, in order. Returns true if the kernel then has no inode for
+  // the last one. Requires can_prune_nodes.
+  Task<bool> prune_nodes(std::vector<std::uint64_t> node_ids);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
   void invalidate_attributes(std::uint64_t node_id) const;
   // The same, for the next reply only. It can overtake queued replies, as it can callers that resume late.

@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <memory>
 #include <set>
 #include <utility>
@@ -16,6 +17,9 @@ namespace shoal {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
+// On an overloaded mount, the watches of closed files keep expiring. So a search of all processes that misses
+// a file delays the next one by this multiple of its duration.
+constexpr int kSearchDelayFactor = 100;
 // Each needs a thread of the KernelCaller, and so do the watchdog's other calls.
 constexpr std::size_t kMaxOtherFileCount = 256;  // Writable files without a known appender.
 constexpr std::size_t kMaxFileCount = 1024 + kMaxOtherFileCount;
@@ -31,10 +35,13 @@ void AppendBlocker::block_appends(InodeId inode_id, pid_t writer_thread_id, bool
   const std::size_t max_file_count = has_known_appenders ? kMaxFileCount : kMaxOtherFileCount;
   if (const auto entry = attempts_.find(inode_id); entry != attempts_.end()) {
     Attempt& attempt = *entry->second;
+    if (!std::exchange(attempt.has_known_appenders, has_known_appenders) && has_known_appenders)
+      path_missed_.notify_all();
     attempt.has_slept_in_call = attempt.has_slept_in_call || is_sleeping_in_removexattr(attempt.thread_id);
   } else if (attempts_.size() < max_file_count) {
     attempts_[inode_id] = std::make_shared<Attempt>();
     attempts_[inode_id]->writer_thread_id = writer_thread_id;
+    attempts_[inode_id]->has_known_appenders = has_known_appenders;
     if (writer_searcher_.empty()) writer_searcher_.spawn(search_writers());
   }
 }
@@ -79,16 +86,28 @@ Task<> AppendBlocker::search_writers() {
         holders_.spawn(hold_lock(inode_id, path));
       }
     }
+    path_missed_.notify_all();
     if (process_searcher_.empty()) process_searcher_.spawn(search_processes());
   }
 }
 
 Task<> AppendBlocker::search_processes() {
   const PathLister list_paths = list_descriptor_paths;
+  const auto has_known_appenders = [this](const auto& item) {
+    return attempts_.at(item.first)->has_known_appenders;
+  };
   while (!missing_paths_.empty()) {
+    const MonotonicTime start_time = loop_.now();
+    if (start_time < next_search_time_ && std::ranges::none_of(missing_paths_, has_known_appenders)) {
+      co_await path_missed_.wait_for(next_search_time_ - start_time);
+      continue;
+    }
     DescriptorPaths paths = std::exchange(missing_paths_, {});
     paths = co_await find_descriptors(std::move(paths), list_paths);
-    for (const auto& [inode_id, path] : paths) holders_.spawn(hold_lock(inode_id, path));
+    for (const auto& [inode_id, path] : paths) {
+      if (path.empty()) next_search_time_ = loop_.now() + kSearchDelayFactor * (loop_.now() - start_time);
+      holders_.spawn(hold_lock(inode_id, path));
+    }
   }
 }
 

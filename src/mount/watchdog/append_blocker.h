@@ -31,6 +31,7 @@ class AppendBlocker {
  private:
   struct Attempt {
     pid_t writer_thread_id = 0;
+    bool has_known_appenders = false;
     bool is_queued = true;
     bool has_slept_in_call = false;
     std::atomic<pid_t> thread_id = 0;  // 0 outside the call that takes the lock.
@@ -49,7 +50,9 @@ class AppendBlocker {
   KernelCaller& kernel_;
   dev_t device_;
   std::map<InodeId, std::shared_ptr<Attempt>> attempts_;
-  DescriptorPaths missing_paths_;  // The files that wait for a search of all processes.
+  DescriptorPaths missing_paths_;   // The files that wait for a search of all processes.
+  MonotonicTime next_search_time_;  // For the files without known appenders.
+  Notifier path_missed_{loop_};
   TaskScope holders_;
   TaskScope process_searcher_;
   TaskScope writer_searcher_;
