@@ -46,6 +46,7 @@ While the log is being written, space is freed 2 MiB at a time with pauses, beca
 `discard` stalls every sync during a large removal. The pauses end once the garbage reaches 1/8 of the free space. An idle engine frees space within seconds,
 unless a lagging replica's log or a checkpoint keeps the segments.
 
+The index has leveled compaction. Below level 0, a table holds one kind of records, so the removals of one kind rewrite no other.
 As much as the index holds is kept free for its compactions, and does not count as free space. Writes to the index wait while pending compactions exceed 1/16 of the disk.
 If a compaction does not fit, as after an upgrade from 0.2, they do not wait, and the newest tables that fit are merged instead.
 
@@ -67,8 +68,8 @@ So does the creation of a file without which the server cannot start or continue
 - The first scan of a range after a mass removal passes its tombstones on the event loop, at 0.4 to 2 µs each, unless
   RocksDB has compacted them. Later scans from the same start skip them. While one set removed a directory of one
   million files, its longest scan took 22 ms.
-- The filter for absent keys takes 1/8 of the index's memory, and is dropped beyond two keys for each of its bytes
-  (16 million keys with 64 MiB). Misses then cost about 4 µs or more. After a restart, writes rebuild it gradually.
+- Each start reads the whole index in the background, to build the filter for absent keys. Until then, a miss costs about 4 µs or more.
+  Beyond one key for each byte of `key_filter_memory`, over 3% of the misses have that cost.
 - An open checkpoint delays all freeing of space. If that keeps the disk full, it is released after 5 s without a read.
 - Peak memory can exceed the two limits with bulk payloads: the benchmark reached 188 MiB with 128 MiB configured.
 - If the index meets a full disk, it resumes only once 1/6 of its memory setting or 1/16 of the reserve is free on the disk, and checks every

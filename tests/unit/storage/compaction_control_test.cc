@@ -20,7 +20,7 @@ TEST(CompactionControlTest, FreesLargeValuesOfASmallFractionOfTheKeys) {
   const std::shared_ptr<Index> index = *factory->open_index("index");
   const auto write_table = [&](int key_count, std::optional<std::string_view> value) {
     for (int key_index = 0; key_index < key_count; ++key_index) {
-      const std::string key = std::to_string(key_index);
+      const std::string key = fmt::format("key{}", key_index);
       const IndexWrite write{key, value};
       ASSERT_TRUE(index->write({&write, 1}));
     }

@@ -85,6 +85,17 @@ class LocalEngineTest : public testing::Test {
     disk_.reset();
   }
 
+  // A new factory has an empty block cache, so the next lookup reads a table.
+  void restart_with_empty_caches() {
+    stop_cleanly();
+    index_factory_ = create_index_factory();
+    restart();
+  }
+
+  [[nodiscard]] std::unique_ptr<IndexFactory> create_index_factory() const {
+    return create_rocksdb_index_factory(directory_.get_path(), 4 * kMiB);
+  }
+
   // Of the first generation.
   [[nodiscard]] std::set<std::filesystem::path> list_tables() const {
     std::set<std::filesystem::path> paths;
@@ -105,8 +116,7 @@ class LocalEngineTest : public testing::Test {
 
   TemporaryDirectory directory_;
   EpollEventLoop loop_;
-  std::unique_ptr<IndexFactory> index_factory_ =
-      create_rocksdb_index_factory(directory_.get_path(), 4 * kMiB);
+  std::unique_ptr<IndexFactory> index_factory_ = create_index_factory();
   std::unique_ptr<LocalDisk> disk_;
   std::unique_ptr<StorageEngine> engine_;
   KeyValues model_;
@@ -177,7 +187,7 @@ TEST(LocalFileTest, ReportsAnUnreadableBlockAsCorruption) {
 
 TEST_F(LocalEngineTest, KeepsItsStateAfterATransientReadError) {
   commit_mixed_keys();
-  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  restart_with_empty_caches();
   make_open_tables_unreadable();
   static_cast<void>(engine_->find("key30"));
   EXPECT_TRUE(fatal_error_);
@@ -273,7 +283,7 @@ TEST_F(LocalEngineTest, AnIndexFromBeforeACleaningPassCountsAsDamaged) {
 
 TEST_F(LocalEngineTest, StopsOnAnUnreadableTableAndRestartsEmpty) {
   commit_mixed_keys();
-  ASSERT_TRUE(loop_.run_until_complete(engine_->flush_applied_state()));
+  restart_with_empty_caches();
   make_open_tables_unreadable();
   static_cast<void>(engine_->find("key30"));
   EXPECT_TRUE(fatal_error_);
