@@ -100,7 +100,7 @@ A queue can hold only handshakes and the data of closed connections, so that the
 | Entries | All in the home slot | Spread over all slots |
 | Listing, `rmdir` | One set | Every set |
 | Rename within it | One commit | One commit on one set, otherwise [two](#operations-across-sets) |
-| Exact times | From the home | [From the home](#times-of-a-wide-directory), which polls every set while several clients write |
+| Times | Exact, from the home | [From the home](#times-of-a-wide-directory), which asks the sets that have changed it. They run ahead while it is busy |
 
 A directory starts narrow, and becomes wide for good when one of these holds:
 
@@ -130,23 +130,28 @@ Sets keep removed entries only while a pin exists, and after its first second on
 
 ### Times of a wide directory
 
-Each set records the last change of its share. The directory's exact time is the latest of these, so `stat` may need every set.
+Each set records the last change of its share, and attaches at the home before its first one. The home logs where the directory's times come from.
+Each change of that state recalls the read leases on the directory's attributes.
 
-| Directory | Cost of a `stat` |
-|---|---|
-| Unchanged for 3 s | None under a [read lease](../../docs/caching.md), and otherwise one request |
-| Changed for 3 s only by the caller's session, which has no change of it in progress | The same |
-| Any other | One more request, to the home, which polls every set that owns slots |
+| State | Times | Cost of a `stat` | Ends |
+|---|---|---|---|
+| *Share lease*: no set is attached | The inode's | None under a [read lease](../../docs/caching.md), and otherwise one request | When a set attaches, with one commit at the home |
+| Share lease with a *sole writer*, a session that has ended the lease twice in a row | The later of the inode's and that session's last change | The same, for that session | When another session reads or changes the directory, or two changes of the writer overlap |
+| No lease | Unknown | The home acquires the lease: one commit on each attached set, and one at the home | With that `stat` |
+| *Busy* | The current time and 50 ms | As under a share lease | 0.3 s after the sets' last report of a change |
 
-One poll serves all calls that arrived before it, and busy clients combine their calls through their [proxies](caching.md#lease-proxies). A home sends at most 8,000 such requests a second.
-The next poll raises each set's clock to the result before the calls return, so every later change advances the time.
+A directory becomes busy if the lease is acquired over 8 times at more than 4 a second, or fewer times if that is slow. It also does if an attached set does not answer for 3 s, or for 0.25 s while a change waits,
+and then stays busy until that set is back. After a failover or a move of the home, the first acquisition asks every set.
 
-The first two rows need a *share lease*. It records that no set, or only one session, may change the directory without asking the home first.
-Another session's change recalls it. That costs two commits at the home, and up to 0.54 s if a client with a read lease is silent.
-If one session was exempt and a set is down, the recall takes 5 s, which is the term of the exemption.
+The sets report their changes of a busy directory at times that the home assigns, so it gets at most 40 reports a second. At the end of that state, the home waits until the times that clients
+have reported have passed, and then sets them to its own time.
 
-For other reads, the home keeps approximate times. A set reports its first change there, and defers further reports for 2 minutes.
-When a client reads the times, the home polls the deferring sets, and waits up to 1.5 s for them.
+- Each call of a session gives a later time than its last, so no change is missed, and the times never decrease. That holds for clock errors of up to 2 s.
+- They are not earlier than the time of a file that the session has seen. They are not earlier than any change's time, and do not decrease between sessions, as far as the sets' clocks agree.
+- A mount that has changed the directory within 1 s lets its kernel keep the times for up to 50 ms. Its next change or listing of the directory ends that.
+
+Setting the modification time to a given value acquires the lease first, and so waits for an attached set that is down.
+For snapshots, a set also reports its first change to the home, and defers further reports for 2 minutes.
 
 ## Operations across sets
 

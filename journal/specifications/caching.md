@@ -6,7 +6,7 @@ A client answers from a cache only under a lease. The log names the holders, so 
 
 | Lease | Covers | Asked for | Term | Another client's change |
 |---|---|---|---|---|
-| Read | A directory's name or permissions; all its attributes, if it is wide or was unchanged for 1 s | From the second use within 2 s | 0.58 s | Recalls it first |
+| Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [busy or has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use within 2 s | 0.58 s | Recalls it first |
 | Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | 0.58 s | Recalls it first |
 | [Watch](page-cache.md#watches) | An open file's pages and size in the kernel | At `open` | 2.4 s | Returns once the holder has applied it |
 | Write | Buffered writes of a file's only watcher | With a create or write | The watch's | Recalls it first, as does a read, `stat` or `open` |
@@ -90,20 +90,9 @@ A client keeps about 131,000 entries of listings.
 
 ### Permission checks of a wide directory
 
-The kernel sends the same request for `stat` and for a permission check. Reading the times of a busy wide directory
-[polls the sets](architecture.md#directories), so the mount reads the caller's system call from `/proc`. It answers `open`,
-`rename`, `mkdir` and the like from the lease on the directory's permissions. It reads the home's approximate times in these cases:
-
-- The call is a `stat`, also of a path that only passes through the directory.
-- The directory gets 256 checks a second on this mount. They then share one read for 450 ms.
-
-If the directory may be the target of a `stat`, the mount then needs its [exact times](architecture.md#times-of-a-wide-directory).
-For these callers every permission check may be a `stat`, so each path waits for a poll of every set while other clients change the directory, or their own mount has a change in progress:
-
-- A caller that the mount [may not trace](../../docs/mount.md#permission-to-trace), as one outside its PID namespace. Mount as root on the host to avoid that.
-- A 32-bit call, or one through `io_uring`.
-- A `stat` whose target is on another file system, such as overlayfs.
-- A `stat` whose path has a magic link of `/proc`. For a caller with another root directory or mount namespace, also one whose relative path has an absolute link, or leaves the directory that its leading `..` components reach. Those components may not cross a mount point or start at a root directory.
+The kernel sends the same request for `stat` and for a permission check. With a lease on the directory's attributes, the mount answers both.
+Without one, reading the [times](architecture.md#times-of-a-wide-directory) can cost commits, so the mount reads the caller's system call from `/proc`. It answers `open`,
+`rename`, `mkdir` and the like from the lease on the directory's permissions. It reads the times for any other or unknown call, and once the directory gets 16 checks a second.
 
 ### Names of waiting threads
 

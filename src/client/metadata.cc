@@ -60,26 +60,11 @@ Task<Result<Attributes>> send_changes(Session& session, InodeId inode_id, const 
   co_return session.import_attributes(reply.response.outcome().attributes());
 }
 
-// The greatest timestamp among all sets decides a wide directory's time. So this change needs a timestamp
-// above each set's clock, and their later changes need greater ones.
-Task<Result<Attributes>> set_wide_directory_time(Client& client, Session& session,
-                                                 const Attributes& directory,
-                                                 const AttributeChanges& changes) {
-  SHOAL_CO_TRY(co_await client.complete_times(directory));
-  SHOAL_CO_ASSIGN(Attributes changed,
-                  co_await send_changes(session, directory.inode_id, changes, /*grant=*/nullptr));
-  const Result<Attributes> completed = co_await client.complete_times(changed);
-  if (!completed && completed.code() != ErrorCode::kNotFound) co_return completed.error();
-  co_return std::move(changed);
-}
-
 // The writeback of a mapping's earlier stores would replace the time in `changes`, so this first recalls
 // every page.
-Task<Result<Attributes>> set_modification_time(Client& client, Session& session, InodeId inode_id,
+Task<Result<Attributes>> set_modification_time(Session& session, InodeId inode_id,
                                                const AttributeChanges& changes) {
   SHOAL_CO_ASSIGN(const pb::Attributes current, co_await fetch_attributes(session, inode_id));
-  if (current.directory().spread() == pb::SPREAD_WIDE)
-    co_return co_await set_wide_directory_time(client, session, session.import_attributes(current), changes);
   if (!current.has_writable_pages())
     co_return co_await send_changes(session, inode_id, changes, /*grant=*/nullptr);
   const std::shared_ptr<PageLease> lease = PageLease::get_instance(session, inode_id);
@@ -108,7 +93,7 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
   if (!changes.size) {
     if (changes.modification_time.value_or(kCurrentTime) == kCurrentTime) co_return co_await start();
-    co_return co_await set_modification_time(*this, *session_, inode_id, changes);
+    co_return co_await set_modification_time(*session_, inode_id, changes);
   }
   const std::shared_ptr<PageLease> lease = get_page_lease(inode_id);
   PageLease::Access access{

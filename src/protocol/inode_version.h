@@ -21,14 +21,6 @@ inline void set_change_time(pb::Attributes& attributes, Timestamp timestamp, std
   attributes.set_changed_at(timestamp != static_cast<Timestamp>(file_time) ? timestamp : 0);
 }
 
-// True if the directory's times have every change of its entries, except those of the session `writer_id`.
-inline bool has_share_lease(const pb::DirectoryState& directory, std::uint64_t incarnation_id,
-                            std::uint64_t writer_id) {
-  const pb::ShareLease& lease = directory.share_lease();
-  return lease.state() == pb::ShareLease::HELD && lease.incarnation_id() == incarnation_id &&
-         lease.writer_id() == writer_id;
-}
-
 // `decision` is part of an Outcome.
 inline std::int64_t get_file_time(const pb::Decision& decision) {
   return static_cast<std::int64_t>(decision.timestamp() - decision.clock_offset());

@@ -1,18 +1,28 @@
-// The limit of a sole writer's share lease; see server/directories/share_leases.h.
+// Where a directory's modification and change times come from; see server/directories/share_leases.h.
 #pragma once
 
-#include <chrono>
-
-#include "protocol/inode_version.h"
+#include "base/common/units.h"
+#include "proto/namespace.pb.h"
 
 namespace shoal {
 
-// A sole writer needs a new lease this often, and a recall takes this long while a set is down.
-constexpr std::chrono::nanoseconds kSoleWriterPeriod = std::chrono::seconds(5);
+// A busy directory's times are this much ahead of the current time, so that a kernel can cache them as long.
+constexpr Duration kBusyTimeLead = 50ms;
 
-// The sole writer reports no greater timestamp without a poll.
-inline Timestamp get_max_writer_timestamp(const pb::ShareLease& lease) {
-  return lease.changed_at() + kSoleWriterPeriod.count();
+enum class TimeSource : std::uint8_t {
+  kInode,       // Its times have every change.
+  kSoleWriter,  // They have every change except those of one session, which adds its own.
+  kClock,       // The directory is busy, so every moment counts as a change.
+  kShares,      // Only the attached sets know their last changes.
+};
+
+inline TimeSource get_time_source(const pb::DirectoryState& directory, std::uint64_t incarnation_id) {
+  if (directory.spread() != pb::SPREAD_WIDE) return TimeSource::kInode;
+  const pb::ShareLease& lease = directory.share_lease();
+  if (lease.incarnation_id() != incarnation_id) return TimeSource::kShares;
+  if (lease.state() == pb::ShareLease::BUSY) return TimeSource::kClock;
+  if (lease.state() != pb::ShareLease::HELD) return TimeSource::kShares;
+  return lease.writer_id() == 0 ? TimeSource::kInode : TimeSource::kSoleWriter;
 }
 
 }  // namespace shoal

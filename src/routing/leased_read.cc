@@ -8,8 +8,7 @@ namespace {
 
 constexpr std::array kLeasedOperations{pb::SetRequest::kLookup,         pb::SetRequest::kGetAttributes,
                                        pb::SetRequest::kGetPermissions, pb::SetRequest::kGetInode,
-                                       pb::SetRequest::kReadChunk,      pb::SetRequest::kListNarrowDirectory,
-                                       pb::SetRequest::kGetExactTimes};
+                                       pb::SetRequest::kReadChunk,      pb::SetRequest::kListNarrowDirectory};
 
 }  // namespace
 
@@ -38,9 +37,6 @@ pb::SetRequest make_owner_request(const LeasedRead& read) {
       break;
     case pb::SetRequest::kListNarrowDirectory:
       request.set_list_narrow_directory(read.inode_id);
-      break;
-    case pb::SetRequest::kGetExactTimes:
-      request.set_get_exact_times(read.inode_id);
       break;
     case pb::SetRequest::kReadChunk:
       request.mutable_read_chunk()->set_inode_id(read.inode_id);

@@ -22,18 +22,6 @@ Task<> fail_when_true(EventLoop& loop, const Condition& condition, Promise<Statu
   result.set_value(ErrorCode::kUnavailable);
 }
 
-Task<Status> run_unless_cancelled(EventLoop& loop, Condition must_cancel, Task<Status> task) {
-  if (must_cancel()) {
-    co_await sleep_for(loop, kMinFailureDelay);
-    co_return ErrorCode::kUnavailable;
-  }
-  const Promise<Status> result(loop);
-  TaskScope tasks;
-  tasks.spawn(fail_when_true(loop, must_cancel, result));
-  tasks.spawn(forward_result(std::move(task), result));
-  co_return co_await result.get_future();
-}
-
 Task<SetReply> call_unless_cancelled(EventLoop& loop, Condition must_cancel, Task<SetReply> call) {
   SetReply reply;
   const auto store_reply = [&]() -> Task<Status> {
@@ -46,6 +34,18 @@ Task<SetReply> call_unless_cancelled(EventLoop& loop, Condition must_cancel, Tas
 }
 
 }  // namespace
+
+Task<Status> run_unless_cancelled(EventLoop& loop, Condition must_cancel, Task<Status> task) {
+  if (must_cancel()) {
+    co_await sleep_for(loop, kMinFailureDelay);
+    co_return ErrorCode::kUnavailable;
+  }
+  const Promise<Status> result(loop);
+  TaskScope tasks;
+  tasks.spawn(fail_when_true(loop, must_cancel, result));
+  tasks.spawn(forward_result(std::move(task), result));
+  co_return co_await result.get_future();
+}
 
 bool has_unreachable_owner(Router& router, Slot slot, SetAccess access) {
   return is_unreachable(router, router.get_layout().get_slot_map().find_owner(slot), access);

@@ -9,8 +9,10 @@ namespace shoal {
 bool has_unreachable_owner(Router& router, Slot slot, SetAccess access = SetAccess::kCommit);
 bool has_unreachable_owner(Router& router, const SlotSet& slots, SetAccess access = SetAccess::kCommit);
 
-// Returns the result of `task`. Cancels it, and fails with kUnavailable, once an owner of `slots` is
-// unreachable. A request of a cancelled task may still take effect.
+// Returns the result of `task`. Cancels it, and fails with kUnavailable, once `must_cancel` is true. A
+// request of a cancelled task may still take effect.
+Task<Status> run_unless_cancelled(EventLoop& loop, std::function<bool()> must_cancel, Task<Status> task);
+// As run_unless_cancelled, until an owner of `slots` is unreachable.
 Task<Status> run_while_reachable(Router& router, SlotSet slots, Task<Status> task,
                                  SetAccess access = SetAccess::kCommit);
 template <typename T>

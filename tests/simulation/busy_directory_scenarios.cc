@@ -50,7 +50,7 @@ void run_deferred_directory_times(Simulation& simulation) {
   std::size_t message_count = 0;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
     if (packet.is_request(pb::SetRequest::kTouchDirectories) ||
-        packet.is_request(pb::SetRequest::kPollDirectoryTime))
+        packet.is_request(pb::SetRequest::kLeaseShare))
       ++message_count;
     return 0s;
   });

@@ -48,8 +48,7 @@ void expect_duration_below(Simulation& simulation, Duration limit, std::string_v
 }
 
 std::int64_t fetch_modification_time(Simulation& simulation, Client& client, InodeId inode_id) {
-  const Attributes attributes = expect_value(simulation.run_task(client.get_attributes(inode_id)), "getattr");
-  return expect_value(simulation.run_task(client.complete_times(attributes)), "stat").modification_time;
+  return expect_value(simulation.run_task(client.get_attributes(inode_id)), "stat").modification_time;
 }
 
 // The leader of set 1 loses its links to the leader of set 2, or to all members of that set.
@@ -198,9 +197,7 @@ void run_share_of_set_without_slots(Simulation& simulation) {
   const InodeId directory_id = test_bed.create_directory_on_set(1).second;
   Client& reader = test_bed.connect_client("reader").client;
   const SetTraffic traffic(simulation, [](const SetPacket& packet) -> std::optional<Duration> {
-    if (packet.is_request(pb::SetRequest::kPollDirectoryTime) ||
-        packet.is_request(pb::SetRequest::kTouchDirectories))
-      return std::nullopt;
+    if (packet.is_request(pb::SetRequest::kTouchDirectories)) return std::nullopt;
     return 0s;
   });
   const InodeId file_id = test_bed.create_file(test_bed.find_name_on_set(directory_id, 2));

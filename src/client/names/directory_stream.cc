@@ -207,6 +207,7 @@ class Listing final : public DirectoryStream {
 }  // namespace
 
 std::unique_ptr<DirectoryStream> Client::open_directory(InodeId directory_id) {
+  session_->directory_times.record_listing(directory_id);
   return std::make_unique<Listing>(*session_, directory_id, /*is_internal=*/false);
 }
 

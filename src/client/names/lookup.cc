@@ -4,6 +4,7 @@
 
 #include "client/cache/leased_entries.h"
 #include "client/client.h"
+#include "client/data/write_queue.h"
 #include "protocol/protocol_limits.h"
 
 namespace shoal {
@@ -103,7 +104,10 @@ Task<Result<Resolved>> Client::look_up(Location location, bool needs_directory_t
     SHOAL_CO_TRY(found);
     const pb::Outcome& outcome = *found;
     session_->walks.record_lookup(location, outcome.entry().inode_id());
-    if (outcome.has_attributes()) co_return Resolved{session_->import_attributes(outcome.attributes()), true};
+    if (outcome.has_attributes()) {
+      const Attributes attributes = session_->import_attributes(outcome.attributes());
+      if (!attributes.is_wide || !needs_directory_times) co_return Resolved{attributes, !attributes.is_wide};
+    }
     const InodeId inode_id = outcome.entry().inode_id();
     if (inode_id == missing_inode_id) {
       co_return make_error(ErrorCode::kCorruption, "an entry names inode {}, which does not exist", inode_id);
@@ -143,8 +147,32 @@ Task<Result<Attributes>> Client::lookup_path(std::string path) {
   co_return co_await lookup({directory_id, names.back()});
 }
 
+Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
+  co_await drain_buffered_writes(*session_, inode_id);
+  DirectoryTimes& times = session_->directory_times;
+  // A change during this call may follow the end of a sole writer's lease.
+  const std::optional<pb::Decision> last_change = times.find_last_change(inode_id);
+  LeaseRef lease;
+  SHOAL_CO_ASSIGN(pb::Attributes fetched, co_await fetch_attributes(*session_, inode_id, false, &lease));
+  if (!times.is_sufficient(fetched, last_change)) {
+    pb::SetRequest request;
+    request.set_get_attributes(inode_id);
+    request.set_ends_sole_writer(true);
+    SetReply reply = co_await session_->router.call_slot(get_slot(inode_id), std::move(request));
+    SHOAL_CO_TRY(reply.get_status());
+    fetched = std::move(*reply.response.mutable_outcome()->mutable_attributes());
+    lease = {};
+  }
+  Attributes attributes = session_->import_attributes(fetched);
+  attributes.lease = std::move(lease);
+  if (attributes.is_wide) times.report_times(fetched, last_change, session_->latest_file_time, attributes);
+  co_return attributes;
+}
+
 bool Client::has_leased_attributes(InodeId directory_id) {
-  return find_leased_directory(*session_, directory_id) != nullptr;
+  DirectoryTimes& times = session_->directory_times;
+  const pb::Attributes* leased = find_leased_directory(*session_, directory_id);
+  return leased != nullptr && times.is_sufficient(*leased, times.find_last_change(directory_id));
 }
 
 Task<Result<Attributes>> Client::get_permissions(InodeId inode_id) {
@@ -181,7 +209,8 @@ Task<Result<std::vector<std::optional<Attributes>>>> Client::get_many_attributes
     SHOAL_CO_ASSIGN(const auto replies, co_await session_->router.call_item_owners(batch, {}, add_inode));
     for (const SetReply& reply : replies) {
       for (const pb::Attributes& attributes : reply.response.many_attributes()) {
-        found.emplace(attributes.inode_id(), session_->import_attributes(attributes));
+        if (attributes.directory().spread() != pb::SPREAD_WIDE)
+          found.emplace(attributes.inode_id(), session_->import_attributes(attributes));
       }
     }
     batch.clear();

@@ -46,7 +46,7 @@ Task<Status> Transaction::run(Session& session, Plan plan) {
                             std::exchange(is_first_attempt, false));
     Status status = co_await plan(transaction);
     if (!transaction.participant_slots_.empty()) status = co_await transaction.finish(std::move(status));
-    if (transaction.phase_ != Phase::kUnknown) transaction.remove_pending_changes();
+    transaction.finish_directory_changes();
     if (!needs_new_plan(status.code())) co_return status;
     if (status.code() == ErrorCode::kConflict && ++conflict_count > 1) co_await backoff.wait();
   }
@@ -67,23 +67,22 @@ Task<pb::Outcome> Transaction::send_mutation(Slot slot, pb::SetRequest request, 
 void Transaction::record_steps(std::span<const pb::Step> steps) {
   for (const pb::Step& step : steps) {
     const pb::EntryName* name = find_entry_name(step);
-    if (name == nullptr || !name->wide()) continue;
+    if (name == nullptr || !name->wide() ||
+        std::ranges::count(changed_wide_directories_, name->directory_id()) != 0)
+      continue;
     changed_wide_directories_.push_back(name->directory_id());
-    ++session_.pending_change_counts[name->directory_id()];
+    session_.directory_times.start_change(name->directory_id());
   }
 }
 
-void Transaction::remove_pending_changes() {
+void Transaction::finish_directory_changes() {
   for (const InodeId directory_id : changed_wide_directories_) {
-    if (--session_.pending_change_counts[directory_id] == 0)
-      session_.pending_change_counts.erase(directory_id);
-  }
-}
-
-void Transaction::record_commit() {
-  phase_ = Phase::kCommitted;
-  for (const InodeId directory_id : changed_wide_directories_) {
-    session_.record_wide_directory(directory_id, outcome_.decision());
+    if (phase_ == Phase::kUnknown) {
+      session_.directory_times.abandon_change(directory_id);
+    } else {
+      session_.directory_times.finish_change(directory_id,
+                                             phase_ == Phase::kCommitted ? &outcome_.decision() : nullptr);
+    }
   }
 }
 
@@ -148,7 +147,7 @@ Task<Status> Transaction::commit_in_parallel(pb::Step first, pb::Step second) {
   outcome_ = std::move(outcomes[0]);
   if (outcomes[1].decision().timestamp() > outcome_.decision().timestamp())
     *outcome_.mutable_decision() = outcomes[1].decision();
-  record_commit();
+  phase_ = Phase::kCommitted;
   co_return {};
 }
 
@@ -169,7 +168,7 @@ Task<Status> Transaction::commit(std::vector<pb::Step> steps, std::vector<Bytes>
     phase_ = status.code() == ErrorCode::kTimeout ? Phase::kUnknown : Phase::kRefused;
     co_return status;
   }
-  record_commit();
+  phase_ = Phase::kCommitted;
   co_return {};
 }
 

@@ -51,8 +51,7 @@ class Transaction {
   Task<pb::Outcome> send_prepare(pb::Transaction identity, pb::Step step, std::size_t step_index,
                                  std::vector<Bytes> payloads = {});
   void record_steps(std::span<const pb::Step> steps);
-  void record_commit();
-  void remove_pending_changes();
+  void finish_directory_changes();
   // Tells the participants the decision. Returns the operation's result.
   Task<Status> finish(Status status);
 

@@ -8,7 +8,7 @@
 namespace shoal {
 namespace {
 
-// For a caller to go to sleep. Without its system call, a wide directory's home may have to poll every set.
+// For a caller to go to sleep. Without its system call, a wide directory's times may cost commits.
 constexpr Duration kWideCheckTimeout = 5ms;
 constexpr Duration kNarrowCheckTimeout = 200us;
 // An older LOOKUP may belong to an earlier call, such as open(O_PATH).
@@ -42,7 +42,7 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
   std::optional<Attributes> last = nodes_.find_attributes(node_id);
   if (last && last->is_wide) name_prefetcher_.record_permission_check(node_id, request.get_thread_id());
   if (!last || !directory_checks_.count_request(node_id, last->is_wide, loop_.now()) ||
-      (!last->is_wide && client_.has_leased_attributes(last->inode_id))) {
+      client_.has_leased_attributes(last->inode_id)) {
     co_return std::nullopt;
   }
   const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
@@ -113,9 +113,8 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
   const auto fetch_current = [&]() -> Task<Result<Attributes>> {
-    SHOAL_CO_ASSIGN(
-        const Attributes attributes,
-        map_missing_node(node_id, co_await fetch_required_attributes(request, nodes_.get_inode_id(node_id))));
+    SHOAL_CO_ASSIGN(const Attributes attributes,
+                    map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
     if (last && !attributes.is_wide && last->change_time != attributes.change_time)
       directory_checks_.record_change(node_id, loop_.now());

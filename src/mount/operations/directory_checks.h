@@ -17,9 +17,8 @@ class DirectoryChecks {
  private:
   // For this long after a change, a narrow directory has no read lease.
   static constexpr Duration kPeriod = 1s;
-  // From this many GETATTRs in a period on, they share a lease on a wide directory's times. Its home then
-  // polls the sets, which thousands of slow mounts must not cause.
-  static constexpr std::uint32_t kFrequentRequestCount = 256;
+  // From this many GETATTRs in a period on, they obtain a lease on a wide directory's times.
+  static constexpr std::uint32_t kFrequentRequestCount = 16;
 
   struct Activity {
     MonotonicTime busy_until;

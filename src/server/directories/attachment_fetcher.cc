@@ -28,14 +28,18 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id, 
   attachment.set_directory_id(directory_id);
   attachment.set_requested_at(context_.state.get_clock());
   pb::SetRequest request;
-  request.mutable_fetch_directory()->set_directory_id(directory_id);
-  request.mutable_fetch_directory()->set_attaching_session_id(session_id);
+  pb::FetchDirectory& fetch = *request.mutable_fetch_directory();
+  fetch.set_directory_id(directory_id);
+  fetch.set_attaching_session_id(session_id);
+  fetch.set_attaching_set_id(context_.state.get_set_id());
+  *fetch.mutable_attaching_slots() = context_.state.get_owned_slots().to_slot_list();
   const SetReply reply =
       co_await call_while_reachable(context_.router, get_slot(directory_id), std::move(request));
   SHOAL_CO_TRY(reply.get_status());
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;
   }
+  reporter_.schedule_report(directory_id, reply.response);
   attachment.set_sole_writer_id(reply.response.sole_writer_id());
   attachment.set_project_id(reply.response.outcome().attributes().project_id());
   co_return attachment;

@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "server/directories/share_change_reporter.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
@@ -17,6 +18,8 @@ class AttachmentFetcher {
 
   // Fails with the home's error, and with kInvalidArgument if the directory is not wide.
   Task<Result<pb::Attachment>> fetch_attachment(InodeId directory_id, std::uint64_t session_id);
+  // For a mutation that has succeeded.
+  void record_change(const pb::SetRequest& request) { reporter_.record_change(request); }
 
  private:
   Task<Result<pb::Attachment>> call_home(InodeId directory_id, std::uint64_t session_id);
@@ -24,6 +27,7 @@ class AttachmentFetcher {
 
   LeaderContext& context_;
   absl::btree_map<InodeId, std::vector<Promise<Result<pb::Attachment>>>> waiters_;
+  ShareChangeReporter reporter_{context_};
   TaskScope tasks_;
 };
 

@@ -7,7 +7,6 @@
 namespace shoal {
 namespace {
 
-// With the time that a report takes, this keeps a wide directory's modification time within 1 s.
 constexpr Duration kReportPeriod = 400ms;
 constexpr std::size_t kScanPageSize = 1024;
 constexpr Duration kFinalReportTimeout = 5s;
@@ -41,19 +40,6 @@ Task<Status> DirectoryTimeReporter::queue_inherited_changes() {
   }
   start_pending_report();
   co_return {};
-}
-
-Result<pb::DirectoryTime> DirectoryTimeReporter::answer_poll(InodeId directory_id) {
-  SHOAL_ASSIGN(const Timestamp timestamp,
-               get_integer_record(context_.state.store, make_key(Table::kDirectoryTime, directory_id)));
-  pb::DirectoryTime time;
-  time.set_directory_id(directory_id);
-  time.set_timestamp(timestamp);
-  const auto deferral = deferrals_.find(directory_id);
-  if (deferral == deferrals_.end()) return time;
-  time.set_is_deferring(std::exchange(deferral->second.sent_timestamp, timestamp) < timestamp);
-  if (!time.is_deferring()) deferrals_.erase(deferral);
-  return time;
 }
 
 void DirectoryTimeReporter::start_pending_report() {
@@ -101,7 +87,7 @@ Task<> DirectoryTimeReporter::report_changes() {
   const MonotonicTime now = context_.loop.now();
   // A set without slots may be about to be removed.
   const bool may_defer = !context_.state.get_owned_slots().empty();
-  std::erase_if(deferrals_, [&](const auto& item) { return !may_defer || item.second.end_time <= now; });
+  std::erase_if(deferrals_, [&](const auto& item) { return !may_defer || item.second <= now; });
   std::map<SetId, std::multimap<Slot, pb::DirectoryTime>> times_by_set;
   std::erase_if(unsent_times_, [&](const auto& change) {
     const Slot slot = get_slot(change.first);
@@ -111,8 +97,7 @@ Task<> DirectoryTimeReporter::report_changes() {
     pb::DirectoryTime& time = times.emplace(slot, pb::DirectoryTime())->second;
     time.set_directory_id(change.first);
     time.set_timestamp(change.second);
-    time.set_is_deferring(true);
-    deferrals_[change.first] = {now + kDeferralPeriod, change.second};
+    deferrals_[change.first] = now + kDeferralPeriod;
     return true;
   });
   for (auto& [set_id, times] : times_by_set) tasks_.spawn(send_changes(std::move(times)));

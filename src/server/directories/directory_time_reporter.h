@@ -1,6 +1,5 @@
-// Reports this set's changes of wide directories to their homes, which keep the modification times.
-// After a report it defers the next one, so that a busy directory does not load its home. Meanwhile the home
-// polls this set if it needs the times; see server/directories/directory_time_poller.h.
+// Reports this set's changes of wide directories to their homes, for the snapshots of a directory whose times
+// nobody reads. After a report it defers the next one, so that a busy directory does not load its home.
 #pragma once
 
 #include <map>
@@ -19,15 +18,8 @@ class DirectoryTimeReporter {
   void start_pending_report();
   // For a set that has handed off its last slot. If a home is down, the destination takes over the times.
   Task<> wait_until_reported();
-  // Ends the deferral unless the directory has changed since the last report or poll.
-  Result<pb::DirectoryTime> answer_poll(InodeId directory_id);
 
  private:
-  struct Deferral {
-    MonotonicTime end_time;
-    Timestamp sent_timestamp = 0;
-  };
-
   Task<Status> queue_inherited_changes();
   Task<Status> transfer_times(SetId successor_id);
   Task<> report_changes();
@@ -37,7 +29,7 @@ class DirectoryTimeReporter {
   LeaderContext& context_;
   // One time for each directory. Those that are deferred, or whose home is unreachable, stay here.
   std::map<InodeId, Timestamp> unsent_times_;
-  std::map<InodeId, Deferral> deferrals_;
+  std::map<InodeId, MonotonicTime> deferrals_;  // Their ends.
   bool is_reporting_ = false;
   TaskScope tasks_;
 };

@@ -1,66 +1,90 @@
-// The home's leases on all shares of a wide directory. Under one, the inode's times are exact, so a stat
-// needs no other set, and read leases answer it. A lease may exempt one session, the sole writer. That one
-// knows its own changes, so the times are exact for it alone.
+// The home's part of a wide directory's times. Their source (protocol/share_lease_rules.h) is logged in the
+// inode, and each change of it recalls the read leases on the directory's attributes.
 //
-// A set grants the lease by ending its attachment (state/namespace/wide_directories.h), and its next request
-// to attach is the recall. Both sides log the lease, so it has no term and no renewal.
+// - kInode: the home holds the lease on all shares. A set grants it by ending its attachment
+//   (state/namespace/wide_directories.h), and its next request to attach is the recall.
+// - kSoleWriter: that lease exempts one session. It follows two recalls in a row by that session.
+// - kShares: any set may attach. A read acquires the lease, from the attached sets alone.
+// - kClock: it replaces kShares while acquisitions are frequent or impossible, and ends once the sets report
+//   no change. The directory then counts as changed when the times that clients have reported have passed.
 //
 // Invariants:
 // - From the start of an acquisition to the end of its lease, only the sole writer gets an attachment.
-// - A lease ends only once no read lease has the attributes with it.
-// - A change after the lease advances the times beyond those that the sole writer has reported. The recall
-//   reads every set's clock, or else waits until get_max_writer_timestamp.
+// - An attachment raises its set's clock to the home's. So a change after the lease advances the times, and
+//   another session may follow a sole writer only after an acquisition, or with kClock.
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
+#include "protocol/share_lease_rules.h"
+#include "server/directories/attached_shares.h"
+#include "server/directories/share_activity.h"
 #include "server/leases/lease_manager.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
 
-// Raises the clock of every share holder to `min_clock`. Each reply has that set's last change.
-Task<Result<std::vector<SetReply>>> poll_shares(Router& router, InodeId directory_id, Timestamp min_clock);
-pb::Decision find_last_change(const std::vector<SetReply>& share_replies);
-
 class ShareLeases {
  public:
-  ShareLeases(LeaderContext& context, LeaseManager& leases) : context_(context), leases_(leases) {}
+  struct UpdateState;
+  // No other update of its directory starts while it exists.
+  using Update = std::shared_ptr<UpdateState>;
 
-  // Tries to acquire a lease in the background. `writer_id` is its sole writer, or 0.
-  void start_acquisition(InodeId directory_id, std::uint64_t writer_id);
-  // Cancels an acquisition that conflicts with a change by the session. If it returns false, call
-  // recall_lease and try again.
-  bool try_admit_change(InodeId directory_id, std::uint64_t session_id);
-  // Includes a lease that is being acquired.
-  bool is_sole_writer(InodeId directory_id, std::uint64_t session_id);
-  // True if a session other than `session_id` may have reported times that exceed this set's clock.
-  bool has_other_writer(InodeId inode_id, std::uint64_t session_id);
-  // Ends the lease, or waits for the update that is in progress.
-  Task<Status> recall_lease(InodeId directory_id);
+  ShareLeases(LeaderContext& context, LeaseManager& leases);
+
+  void handle_applied_command();
+
+  // Returns false if `request` needs times that `attributes` do not give. Call update_for_read and read
+  // again.
+  bool try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes);
+  Task<Status> update_for_read(InodeId directory_id);
+
+  // Records the attachment, and describes it in `response`. Otherwise call update_for_change and try again.
+  bool try_attach(const pb::FetchDirectory& request, pb::SetResponse& response);
+  Task<Status> update_for_change(const pb::FetchDirectory& request);
+  void record_report(InodeId directory_id, pb::SetResponse& response);
+
+  // Returns the wide directory whose attributes `request` changes, if its timestamp must exceed those of the
+  // shares' changes, and otherwise 0.
+  InodeId find_ordered_directory(const pb::SetRequest& request);
+  // Acquires the lease for such a request, and keeps it while `guard` exists.
+  Task<Status> hold_lease(InodeId directory_id, const pb::SetRequest& request, Update& guard);
 
  private:
-  struct Acquisition {
-    std::uint64_t writer_id = 0;
-    bool is_cancelled = false;
+  struct Directory {
+    ShareActivity activity;
+    AttachedShares attached_shares;
   };
 
-  // Returns an empty lease if the directory is missing. After a failed read, the replica sends no result.
-  pb::ShareLease get_lease(InodeId directory_id);
-  Task<Status> acquire_lease(InodeId directory_id);
-  Task<Status> log_lease(InodeId directory_id, pb::ShareLease lease, pb::ShareLease::State state,
+  // Both treat a missing directory as a narrow one. After a failed read, the replica sends no result.
+  pb::DirectoryState get_directory_state(InodeId directory_id);
+  TimeSource get_source(InodeId directory_id);
+
+  Update start_update(InodeId directory_id);
+  // Waits for the update in progress, or else runs `task` as one. The end of the wait does not cancel it.
+  Task<Status> join_update(InodeId directory_id, Task<Status> task);
+  Task<Status> log_lease(InodeId directory_id, pb::ShareLease::State state, std::uint64_t writer_id = 0,
                          Timestamp modified_at = 0);
-  // Returns once the present read leases on the directory's attributes have been released or have expired.
-  Task<> end_attribute_leases(InodeId directory_id);
-  // The directory is in `updating_ids_` while the result exists.
-  std::shared_ptr<void> start_update(InodeId directory_id);
+  Task<Status> acquire_lease(InodeId directory_id);
+  Task<Status> determine_times(InodeId directory_id);
+  Task<Status> release_lease(InodeId directory_id, std::uint64_t session_id);
+  Task<Status> begin_busy_state(InodeId directory_id);
+  Task<Status> end_busy_state(InodeId directory_id);
+
+  void watch_busy_directory(InodeId directory_id);
+  Task<> wait_for_silence(InodeId directory_id);
+  Task<> watch_inherited_directories();
 
   LeaderContext& context_;
   LeaseManager& leases_;
-  std::map<InodeId, Acquisition> acquisitions_;
-  std::set<InodeId> updating_ids_;
-  Notifier update_finished_{context_.loop};
+  Timestamp last_acquired_at_;
+  MonotonicTime outage_end_time_ =
+      MonotonicTime::min();  // Until then, no acquisition waits for an unreachable set.
+  GenerationCache<InodeId, Directory> directories_{16384};
+  std::map<InodeId, UpdateState*> updates_;
+  std::set<InodeId> watched_ids_;
   TaskScope tasks_;
 };
 

@@ -39,7 +39,7 @@ class LeaseManager {
   // mark the record for the next request. The caller has not suspended since reading. If the result is a key,
   // the caller should call wait_for_mark and read again.
   std::optional<std::string> grant_read_lease(const pb::SetRequest& request, ConnectionId connection_id,
-                                              pb::SetResponse& response, bool has_deferred_times);
+                                              pb::SetResponse& response);
   Task<> wait_for_mark(std::string key);
   // The caller has confirmed the leadership.
   void renew_proxy_session(const pb::SetRequest& request, ConnectionId connection_id,
@@ -49,8 +49,6 @@ class LeaseManager {
   }
   // Returns the proxies through which a move of the directory must be announced too.
   std::vector<SetId> list_watching_proxies(InodeId directory_id);
-  // Makes the holders read a wide directory's times again. Nothing waits for them: those times may lag.
-  void invalidate_directory_times(InodeId directory_id);
   void queue_access_time(const pb::AccessTimeChange& change) { grantor_.queue_access_time(change); }
   // An applied `expiry` may have raised the data epochs of its files, and a read with an older epoch retries
   // until its lease ends. Nothing waits for the holders: the content is unchanged.
@@ -82,7 +80,6 @@ class LeaseManager {
     MonotonicTime last_used;
     std::weak_ptr<Revocation> revocation;
     bool is_marking = false;
-    bool has_quiet_grants = false;          // Of a wide directory's attributes, since the last invalidation.
     Timestamp recalled_takeover_clock = 0;  // The leases from before that takeover were recalled.
     Timestamp recalled_mark_timestamp = 0;  // All leases under the mark with this marked_at were recalled.
   };

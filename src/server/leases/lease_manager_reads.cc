@@ -52,15 +52,13 @@ bool is_settled(const pb::Attributes& attributes) {
 
 std::optional<std::string> LeaseManager::grant_read_lease(const pb::SetRequest& request,
                                                           ConnectionId connection_id,
-                                                          pb::SetResponse& response,
-                                                          bool has_deferred_times) {
+                                                          pb::SetResponse& response) {
   const pb::Attributes& attributes = get_attributes(response);
   const bool is_from_proxy = request.lease_request().proxy_set_id() != kNoSet;
   if (is_from_proxy && attributes.inode_id() != 0)
     record_proxy_use(attributes.inode_id(), attributes.has_directory(),
                      request.lease_request().proxy_set_id());
-  const std::optional<LeaseTarget> target =
-      find_lease_target(context_, request, response, has_deferred_times);
+  const std::optional<LeaseTarget> target = find_lease_target(context_, request, response);
   if (!target) return std::nullopt;
   const pb::LeaseMark* mark = context_.state.leases.find(target->key);
   if (mark != nullptr && is_write_mark(*mark)) return std::nullopt;
@@ -92,8 +90,8 @@ void LeaseManager::grant_to_client(const LeaseTarget& target, const pb::SetReque
   if (mark != nullptr &&
       (names_client(*mark, request.session_id()) || !is_enforced(SafetyRule::kLogReadLeaseHolders))) {
     holders.last_used = context_.loop.now();
-    return add_grant(target, request, connection_id, kReadLeaseTerm,
-                     target.max_lifetime.value_or(kTermsPerLifetime * kReadLeaseTerm), response);
+    return add_grant(target, request, connection_id, kReadLeaseTerm, kTermsPerLifetime * kReadLeaseTerm,
+                     response);
   }
   if (holders.is_marking) return context_.log.flush_deferred();
   if (mark != nullptr && mark->client_ids_size() >= kMaxMarkedClientCount) return;
@@ -122,7 +120,7 @@ void LeaseManager::grant_to_proxy(const LeaseTarget& target, const pb::SetReques
     if (mark == nullptr || !is_shared_mark(*mark)) ++shared_mark_count_;
     tasks_.spawn(mark_record(target.key, make_mark(target, term, std::max(last_set_id, proxy_set_id))));
   } else if (proxy_set_id != kNoSet) {
-    add_grant(target, request, connection_id, term, target.max_lifetime, response);
+    add_grant(target, request, connection_id, term, /*lifetime=*/std::nullopt, response);
   }
 }
 
@@ -135,7 +133,6 @@ void LeaseManager::add_grant(const LeaseTarget& target, const pb::SetRequest& re
   grantor_.add_lease(request.session_id(), key, term, lifetime);
   grant.set_key_name(key.name);
   if (lifetime) grant.set_lifetime_ms(*lifetime / 1ms);
-  get_holders(target.key).has_quiet_grants |= !target.max_lifetime;
 }
 
 void LeaseManager::renew_proxy_session(const pb::SetRequest& request, ConnectionId connection_id,
@@ -177,15 +174,6 @@ Task<> LeaseManager::wait_for_mark(std::string key) {
   const MonotonicTime deadline = context_.loop.now() + kMaxMarkWait;
   while (get_holders(key).is_marking && context_.loop.now() < deadline)
     co_await marking_finished_.wait_for(deadline - context_.loop.now());
-}
-
-// A later revocation waits for a holder that misses this recall, which still relies on the permissions.
-void LeaseManager::invalidate_directory_times(InodeId directory_id) {
-  const std::string key = make_directory_attributes_key(directory_id);
-  const pb::LeaseMark* mark = context_.state.leases.find(key);
-  if (mark == nullptr) return;
-  recall_inherited_leases(key, *mark);
-  if (std::exchange(get_holders(key).has_quiet_grants, false)) grantor_.start_recall(to_lease_key(key));
 }
 
 void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "protocol/share_lease_rules.h"
 #include "state/namespace/leases.h"
 #include "state/namespace/records.h"
 #include "state/namespace/wide_directories.h"
@@ -9,7 +10,7 @@
 namespace shoal {
 namespace {
 
-// A narrow directory's attributes are leased only after this long without a change, so that a series of
+// A directory's exact times are leased only after this long without a change, so that a series of
 // creates recalls them once.
 constexpr Duration kQuietPeriod = 1s;
 
@@ -19,18 +20,17 @@ bool is_widening(const SetState& state, InodeId directory_id) {
 }
 
 std::optional<LeaseTarget> find_directory_target(const LeaderContext& context,
-                                                 const pb::Attributes& attributes, bool has_deferred_times) {
-  const bool is_busy = has_deferred_times || attributes.directory().has_share_lease() ||
-                       context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod;
-  const bool is_narrow = attributes.directory().spread() != pb::SPREAD_WIDE;
+                                                 const pb::Attributes& attributes) {
+  const TimeSource source = get_time_source(attributes.directory(), context.state.get_incarnation().id());
+  const bool is_changing = source == TimeSource::kInode
+                               ? context.estimate_age(attributes.directory().modified_at()) < kQuietPeriod
+                               : source == TimeSource::kShares;
   // The resolution of an intent changes the directory without a recall.
-  if ((is_narrow && (is_busy || is_widening(context.state, attributes.inode_id()))) ||
+  if (is_changing || is_widening(context.state, attributes.inode_id()) ||
       context.state.transactions.find_conflict({make_inode_key(attributes.inode_id()), true}) != nullptr) {
     return std::nullopt;
   }
-  return LeaseTarget{.key = make_directory_attributes_key(attributes.inode_id()),
-                     .is_directory = true,
-                     .max_lifetime = is_busy ? std::optional(kBusyDirectoryLifetime) : std::nullopt};
+  return LeaseTarget{.key = make_directory_attributes_key(attributes.inode_id()), .is_directory = true};
 }
 
 // A narrow directory has this mark only while it is quiet.
@@ -50,7 +50,7 @@ bool is_in_quiet_directory(const LeaderContext& context, const pb::EntryName& na
 }  // namespace
 
 std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const pb::SetRequest& request,
-                                             const pb::SetResponse& response, bool has_deferred_times) {
+                                             const pb::SetResponse& response) {
   const pb::Outcome& outcome = response.outcome();
   if (request.has_lookup() && !outcome.has_entry() && !is_in_quiet_directory(context, request.lookup()))
     return std::nullopt;
@@ -72,7 +72,7 @@ std::optional<LeaseTarget> find_lease_target(const LeaderContext& context, const
     return LeaseTarget{.key = make_entry_key(request.lookup()), .is_directory = is_directory};
   }
   if (is_directory && request.has_get_attributes())
-    return find_directory_target(context, outcome.attributes(), has_deferred_times);
+    return find_directory_target(context, outcome.attributes());
   if (!request.has_get_attributes() && !request.has_get_permissions()) return std::nullopt;
   return LeaseTarget{.key = make_inode_key(outcome.attributes().inode_id()),
                      .covers_permissions_only = is_directory,

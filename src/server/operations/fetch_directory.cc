@@ -42,13 +42,10 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   const pb::FetchDirectory& request = call.request.fetch_directory();
   SHOAL_CO_TRY(co_await begin_read(leader, call));
-  if (const std::uint64_t session_id = request.attaching_session_id(); session_id != 0) {
-    while (!leader.share_leases.try_admit_change(request.directory_id(), session_id)) {
-      SHOAL_CO_TRY(co_await leader.share_leases.recall_lease(request.directory_id()));
-      SHOAL_CO_TRY(co_await begin_read(leader, call));
-    }
-    if (leader.share_leases.is_sole_writer(request.directory_id(), session_id))
-      call.reply.response.set_sole_writer_id(session_id);
+  while (request.attaching_session_id() != 0 &&
+         !leader.share_leases.try_attach(request, call.reply.response)) {
+    SHOAL_CO_TRY(co_await leader.share_leases.update_for_change(request));
+    SHOAL_CO_TRY(co_await begin_read(leader, call));
   }
   co_return fetch_directory(leader.context.state, request, call.reply.response);
 }

@@ -31,14 +31,10 @@ Status apply_request(const pb::SetRequest& request, const ApplyContext& context)
 }
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  leader.directory_time_poller.record_report(call.request.touch_directories());
   // Only a periodic report names its sender. An rmdir or a drain waits for any other.
   const auto serve =
       call.request.touch_directories().set_id() != kNoSet ? serve_deferred_proposal : serve_proposal;
-  SHOAL_CO_TRY(co_await serve(leader, call));
-  for (const pb::DirectoryTime& time : call.request.touch_directories().times())
-    leader.leases.invalidate_directory_times(time.directory_id());
-  co_return {};
+  return serve(leader, call);
 }
 
 }  // namespace

@@ -6,44 +6,28 @@
 namespace shoal {
 namespace {
 
-// Only get_attributes waits for a wide directory's times. The client of another read asks again if it needs
-// them.
-void omit_outdated_attributes(DirectoryTimePoller& poller, const pb::SetRequest& request,
-                              pb::SetResponse& response) {
-  if (request.has_lookup() && poller.are_times_outdated(response.outcome().attributes()))
-    response.mutable_outcome()->clear_attributes();
-  auto& batch = *response.mutable_many_attributes();
-  const auto is_outdated = [&](const pb::Attributes& attributes) {
-    return poller.are_times_outdated(attributes);
-  };
-  batch.erase(std::remove_if(batch.begin(), batch.end(), is_outdated), batch.end());
-}
-
 Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_for_mark) {
   const pb::SetRequest& request = call.request;
   pb::SetResponse& response = call.reply.response;
-  DirectoryTimePoller& poller = leader.directory_time_poller;
-  for (bool needs_times = request.has_get_attributes();; needs_times = false) {
+  while (true) {
     SHOAL_CO_TRY(co_await begin_read(leader, call));
     const Status status =
         find_operation(request)->read(request, {leader.context.state, leader.context.moves, response});
     // A missing name can be leased.
     if (!request.has_lookup() || status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
     if (!status) set_status(*response.mutable_outcome(), status);
-    if (!needs_times || !poller.are_times_outdated(response.outcome().attributes())) break;
+    if (leader.share_leases.try_admit_read(request, response.outcome().attributes())) break;
+    const InodeId directory_id = response.outcome().attributes().inode_id();
     response.Clear();
-    co_await poller.update_times(request.get_attributes());
+    SHOAL_CO_TRY(co_await leader.share_leases.update_for_read(directory_id));
   }
-  omit_outdated_attributes(poller, request, response);
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())
     leader.move_announcer.add_watch(response.outcome().attributes().inode_id(), request.session_id(),
                                     call.connection_id);
   if (request.has_lease_request()) {
-    const bool has_deferred_times =
-        request.has_get_attributes() && poller.has_deferring_sets(response.outcome().attributes());
     std::optional<std::string> unmarked_key =
-        leader.leases.grant_read_lease(request, call.connection_id, response, has_deferred_times);
+        leader.leases.grant_read_lease(request, call.connection_id, response);
     if (unmarked_key && may_wait_for_mark) {
       response.Clear();
       co_await leader.leases.wait_for_mark(*std::move(unmarked_key));

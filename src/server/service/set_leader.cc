@@ -57,7 +57,7 @@ void SetLeader::handle_applied_command() {
   watches.handle_applied_command();
   file_watches.handle_applied_command();
   if (clients.try_handle_recovery()) write_leases.revoke_all_leases();
-  directory_time_poller.handle_applied_command();
+  share_leases.handle_applied_command();
   project_reporter.handle_applied_command();
   widener.start_pending_widenings();
   directory_times.start_pending_report();
@@ -92,14 +92,10 @@ Task<> SetLeader::handle_request(LeaderCall& call) {
     const Status recall = co_await write_leases.recall_lease(inode_id);
     if (!recall) co_return set_status(*call.reply.response.mutable_outcome(), recall);
   }
-  recent_writers.record_request(call.request);
-  // The new change time must exceed the one that a directory's sole writer has reported.
-  for (const InodeId inode_id :
-       {call.request.set_attributes().inode_id(), call.request.set_extended_attribute().inode_id()}) {
-    while (inode_id != 0 && share_leases.has_other_writer(inode_id, call.request.retry_id().session_id())) {
-      const Status recall = co_await share_leases.recall_lease(inode_id);
-      if (!recall) co_return set_status(*call.reply.response.mutable_outcome(), recall);
-    }
+  ShareLeases::Update lease_guard;
+  if (const InodeId directory_id = share_leases.find_ordered_directory(call.request); directory_id != 0) {
+    const Status status = co_await share_leases.hold_lease(directory_id, call.request, lease_guard);
+    if (!status) co_return set_status(*call.reply.response.mutable_outcome(), status);
   }
   while (!move_sender.try_reserve_write_budget(call.request, call.payloads))
     co_await move_sender.wait_for_write_budget();

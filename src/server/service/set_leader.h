@@ -7,13 +7,11 @@
 #include "server/admission/space_gate.h"
 #include "server/data/append_batcher.h"
 #include "server/data/append_turns.h"
-#include "server/directories/directory_time_collector.h"
-#include "server/directories/directory_time_poller.h"
 #include "server/directories/directory_time_reporter.h"
 #include "server/directories/directory_widener.h"
 #include "server/directories/move_announcer.h"
-#include "server/directories/recent_writers.h"
 #include "server/directories/replacement_batcher.h"
+#include "server/directories/share_leases.h"
 #include "server/gc/chunk_collector.h"
 #include "server/gc/closed_file_collector.h"
 #include "server/gc/garbage_collector.h"
@@ -102,10 +100,7 @@ class SetLeader {
   ClientManager clients;
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
-  DirectoryTimePoller directory_time_poller{context, leases};
-  RecentWriters recent_writers{context.loop};
   ShareLeases share_leases{context, leases};
-  DirectoryTimeCollector directory_time_collector{context, gate, share_leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
   LockHolderPoller lock_holders;

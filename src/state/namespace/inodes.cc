@@ -135,7 +135,7 @@ pb::Inode make_inode(const SetState& state, InodeId inode_id, InodeId parent_id,
   if (is_directory(inode)) {
     attributes.mutable_directory()->set_parent_id(parent_id);
     const bool is_always_wide = state.get_identity().options().widening_threshold() == 0;
-    attributes.mutable_directory()->set_spread(is_always_wide ? pb::SPREAD_WIDE : pb::SPREAD_NARROW);
+    if (is_always_wide) mark_wide(state, *attributes.mutable_directory());
     if (new_inode.counts_subdirectories() && !is_always_wide)
       attributes.mutable_directory()->set_subdirectory_count(0);
   }
@@ -152,6 +152,15 @@ void create_root_directory(SetState& state, bool counts_subdirectories) {
   root.set_uid(state.get_identity().options().root_uid());
   root.set_gid(state.get_identity().options().root_gid());
   put_inode(state, make_inode(state, kRootInodeId, kRootInodeId, kNoProject, root, state.get_clock()));
+}
+
+void mark_wide(const SetState& state, pb::DirectoryState& directory) {
+  directory.set_spread(pb::SPREAD_WIDE);
+  if (state.command_version < 5) return;
+  pb::ShareLease& lease = *directory.mutable_share_lease();
+  lease.set_state(pb::ShareLease::HELD);
+  lease.set_incarnation_id(state.get_incarnation().id());
+  lease.set_changed_at(state.get_clock());
 }
 
 void update_change_time(const SetState& state, pb::Attributes& attributes, Timestamp timestamp) {

@@ -41,5 +41,7 @@ Status restore_link(SetState& state, InodeId inode_id, Timestamp unlinked_at, Ti
 
 Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Outcome& outcome);
 Status set_extended_attribute(SetState& state, const pb::SetExtendedAttribute& request);
+// For a directory to which no set is attached, so that its home has the lease on all shares.
+void mark_wide(const SetState& state, pb::DirectoryState& directory);
 
 }  // namespace shoal

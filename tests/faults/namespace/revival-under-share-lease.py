@@ -21,10 +21,10 @@ def list_violations():
     require_within(lambda: os.stat(path).st_nlink == 1, 60, "the directory is wide")
 
     def has_share_lease():
-        initial_count = cluster.get_counters()["request_counts"].get("get_directory_time", 0)
+        initial_count = cluster.get_counters()["request_counts"].get("lease_share", 0)
         for _ in range(10):
             os.stat(path)
-        return cluster.get_counters()["request_counts"].get("get_directory_time", 0) == initial_count
+        return cluster.get_counters()["request_counts"].get("lease_share", 0) == initial_count
 
     require_within(has_share_lease, 60, "a share lease")
     survivor, *lost_members = [cluster[name] for name in cluster.list_members(2)]

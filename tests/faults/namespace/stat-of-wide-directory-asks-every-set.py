@@ -27,10 +27,10 @@ def list_violations():
         os.rename(name + ".tmp", name)
 
     def count_polls(call):
-        initial_count = cluster.get_counters()["request_counts"].get("get_directory_time", 0)
+        initial_count = cluster.get_counters()["request_counts"].get("lease_share", 0)
         for _ in range(50):
             call()
-        count = cluster.get_counters()["request_counts"].get("get_directory_time", 0) - initial_count
+        count = cluster.get_counters()["request_counts"].get("lease_share", 0) - initial_count
         log(f"50 calls of {call.__name__} polled {count} shares")
         return count
 

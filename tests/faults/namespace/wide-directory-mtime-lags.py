@@ -1,30 +1,35 @@
 """One client creates files in a wide directory, and a mount must show each create in the directory's mtime, however
-stat reaches the directory. Then a set stops: its stat must wait, and calls on paths through it must not.
+stat reaches the directory. Then a set stops: stat must show that set's last create, and other calls must not wait.
 With --control the directory is narrow, and no set stops.
 """
 # Properties: seconds=20 timeout=170
 import os
 import subprocess
+import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, BridgedCluster, make_directory_on_set, require_within, run_test
 
 
-def list_outage_violations(cluster, directory, path):
+def list_outage_violations(cluster, writer, directory, path):
     names = [f"file{index}" for index in range(40)]
     first, second, *_ = (
         name
         for name in names
         if all(cluster.locate_path(f"{directory}/{name}")[part]["set_id"] == 1 for part in ("entry", "inode"))
     )
+    remote_name = next(name for name in names if cluster.locate_path(f"{directory}/{name}")["entry"]["set_id"] == 2)
     os.unlink(f"{path}/{second}")
+    writer.unlink(f"{directory}/{remote_name}")
+    writer.publish_file(f"{directory}/{remote_name}")
+    create_time = writer.get_times(f"{directory}/{remote_name}")[0]
     cluster.stop_nodes(*cluster.list_members(2))
     violations = []
+    if os.stat(path).st_mtime_ns < create_time:
+        violations.append("the mtime lacks the last create of the set that is down")
     commands = f"stat {path}/{first}", f"cd {path} && stat {first}", f"! stat {path}/{second}", f"touch {path}/{second}"
     for command in commands:
         if subprocess.run(["timeout", "-sKILL", "30", "sh", "-c", command], capture_output=True).returncode != 0:
             violations.append(f"'{command}' did not succeed while a set was down")
-    if subprocess.run(["timeout", "-sKILL", "4", "stat", path], capture_output=True).returncode == 0:
-        violations.append("stat of the directory succeeded while a set was down")
     return violations
 
 
@@ -38,16 +43,21 @@ def list_violations():
     path = cluster.mount_volume() + directory
     require_within(lambda: IS_CONTROL or os.stat(path).st_nlink == 1, 60, "the directory is wide")
     os.symlink(".", f"{path}/link")
+    time.sleep(1.1)  # A mount that is changing a busy directory caches its times.
     os.symlink(path, f"{TEST_DIRECTORY}/link")
     descriptor = os.open(path, os.O_RDONLY)
     targets = [path + suffix for suffix in ("", "/", "/.", "/child/..", "/link")]
     violations = set()
+    previous_time = 0
     for index, target in enumerate(4 * [*targets, f"{TEST_DIRECTORY}/link", descriptor]):
         writer.mkdir(f"{directory}/new{index}", 0o755)
-        if os.stat(target).st_mtime_ns != writer.get_times(f"{directory}/new{index}")[0]:
-            violations.add(f"the mtime of {target} is not that of the last create")
+        actual_time, create_time = os.stat(target).st_mtime_ns, writer.get_times(f"{directory}/new{index}")[0]
+        # Frequent changes and reads make the directory busy, and its times then run ahead.
+        if actual_time < max(create_time, previous_time + 1) or (IS_CONTROL and actual_time != create_time):
+            violations.add(f"the mtime of {target} lacks the last create")
+        previous_time = actual_time
     os.close(descriptor)
-    return sorted(violations) + ([] if IS_CONTROL else list_outage_violations(cluster, directory, path))
+    return sorted(violations) + ([] if IS_CONTROL else list_outage_violations(cluster, writer, directory, path))
 
 
 run_test(list_violations)

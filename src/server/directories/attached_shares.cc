@@ -1,0 +1,37 @@
+#include "server/directories/attached_shares.h"
+
+#include "base/common/safety_rule.h"
+#include "routing/share_holders.h"
+
+namespace shoal {
+
+void AttachedShares::add_share(const pb::FetchDirectory& attachment) {
+  if (!acquired_at_) return;
+  set_ids_.insert(attachment.attaching_set_id());
+  slots_.add(SlotSet(attachment.attaching_slots()));
+}
+
+void AttachedShares::check_home(Timestamp acquired_at) {
+  if (acquired_at_ != acquired_at)
+    *this = is_enforced(SafetyRule::kAskAllShareHolders) ? AttachedShares() : AttachedShares(acquired_at);
+}
+
+Task<Result<Timestamp>> AttachedShares::end_attachments(Router& router, InodeId directory_id) const {
+  pb::SetRequest request;
+  request.set_lease_share(directory_id);
+  std::vector<SetReply> replies;
+  if (!slots_.empty()) {
+    SHOAL_CO_ASSIGN(replies, co_await router.call_owners(slots_, request));
+  }
+  std::set<SetId> replying_set_ids;
+  for (const SetReply& reply : replies) replying_set_ids.insert(reply.set_id);
+  if (!acquired_at_ || (replying_set_ids != set_ids_ && is_enforced(SafetyRule::kAskAllShareHolders))) {
+    SHOAL_CO_ASSIGN(replies, co_await call_share_holders(router, request));
+  }
+  Timestamp last_change = 0;
+  for (const SetReply& reply : replies)
+    last_change = std::max(last_change, reply.response.outcome().decision().timestamp());
+  co_return last_change;
+}
+
+}  // namespace shoal

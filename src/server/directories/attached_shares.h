@@ -1,0 +1,31 @@
+// The sets that a wide directory's home has allowed to attach since it last held the lease on all shares.
+#pragma once
+
+#include <set>
+
+#include "routing/router.h"
+
+namespace shoal {
+
+class AttachedShares {
+ public:
+  // Stands for every set that can hold a share.
+  AttachedShares() = default;
+  // No set is attached. `acquired_at` is the home's SetIdentity.last_acquired_at.
+  explicit AttachedShares(Timestamp acquired_at) : acquired_at_(acquired_at) {}
+
+  void add_share(const pb::FetchDirectory& attachment);
+  // Another owner of the home slot may have allowed attachments before this set's acquisition of slots.
+  void check_home(Timestamp acquired_at);
+  [[nodiscard]] SlotSet get_slots() const { return acquired_at_ ? slots_ : kAllSlots; }
+
+  // Ends the attachments, and returns the timestamp of the last change. Waits for the intents of entries.
+  Task<Result<Timestamp>> end_attachments(Router& router, InodeId directory_id) const;
+
+ private:
+  std::optional<Timestamp> acquired_at_;  // Absent if the sets are unknown.
+  std::set<SetId> set_ids_;
+  SlotSet slots_;  // That those sets owned. Intents move with their slots, and the last change does not.
+};
+
+}  // namespace shoal
