@@ -32,7 +32,7 @@ std::string describe_problems(const pb::ClusterStatus& status) {
 
 std::function<LoopUsage()> make_usage_sampler(const Node& node, EventLoop& loop) {
   return [&node, &loop, usage = LoopUsage(), sample_time = loop.now()]() mutable {
-    (node.is_saturated ? usage.cpu_time : usage.wait_time) += loop.now() - sample_time;
+    (node.is_busy || node.is_saturated ? usage.cpu_time : usage.wait_time) += loop.now() - sample_time;
     sample_time = loop.now();
     usage.probe_time = node.is_saturated ? 20us : 10us;
     return usage;

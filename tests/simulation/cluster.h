@@ -53,6 +53,7 @@ struct Node {
   std::string name;
   bool is_config_server = false;
   bool is_destroyed = false;
+  bool is_busy = false;       // Its event loop reports that it works instead of waiting.
   bool is_saturated = false;  // Its event loop reports that it is busy and slow, which moves the leadership.
   // Without either of these, a fatal error of the server fails the scenario.
   bool is_damaged = false;

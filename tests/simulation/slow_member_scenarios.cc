@@ -266,6 +266,7 @@ void run_noisy_members(Simulation& simulation) {
 void run_busy_leader(Simulation& simulation) {
   LoadedSet set(simulation);
   simulator::SimulatedEventLoop& loop = set.get_first_leader().machine.get_process().get_loop();
+  set.get_first_leader().is_busy = true;
   for (int iteration = 0; iteration < 400; ++iteration) {
     loop.pause();
     set.run_load(simulation.get_random().generate_duration(20ms, 60ms));
