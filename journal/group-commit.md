@@ -68,6 +68,21 @@ Means in µs, from timestamps of each log entry on the leaders of 12 servers. Me
 **Without any disk the job gains only 16%.** Each stage also waits for an iteration of a leader's loop, which is busy with the job's reads, and the largest part is outside the commit.
 So fewer reads and a cheaper mount shorten a change more than the log can. A change of 0.5 ms is out of reach on this disk: eight logs share its one queue, and a sync alone takes 0.4 to 0.7 ms.
 
+### Applying in the iteration that commits
+
+A leader starts its next write before it applies, and did so by waiting for the next iteration of its loop, which first serves all new requests. It now applies at the end of the same one.
+These runs had a mount with fewer requests ("Prototype: vary a leader's applying and the spinning for writes").
+
+| Three runs | Next iteration | Same iteration (chosen) | Also spinning while the log is busy |
+|---|---|---|---|
+| Main job, publishes/s | 3,826; 3,963; 3,610 | 3,917; 4,065; 3,980 | 3,968; 4,086; 3,876 |
+| From the commit to the end of applying, µs | 284, 271, 276 | 219, 212, 215 | 205, 205, 208 |
+| Its servers' CPU seconds | 40, 40, 39 | 41, 40, 40 | 46, 46, 45 |
+| 16 sessions, publishes/s | 3,958; 3,933; 3,883 | 3,912; 4,094; 4,006 | 4,651; 4,834; 4,406 |
+| Its servers' CPU seconds | 32, 32, 31 | 31, 32, 31 | 49, 50, 49 |
+
+Spinning while the log is busy gains 16% for 16 sessions, mostly in the follower, for 57% more CPU time. It is not the default, because the main job gains nothing.
+
 ## Not built
 
 | Idea | Measurement | Why not |
@@ -76,6 +91,8 @@ So fewer reads and a cheaper mount shorten a change more than the log can. A cha
 | Polling sockets only once a millisecond | 588 µs against 668 with an interval of 1 ms, at a p50 of 9.2 ms against 5.4. Every 2 ms: 361 µs and 14.9 ms | It also delays reads, which are most requests |
 | Sending to both followers at once | The wait for the follower falls from 287 to 213 µs, and the sync rises from 724 to 808 | The job's rate is the same |
 | Never spinning | One caller: 446, 519, 433 publishes/s, with 36% less CPU time in the servers | It cost 8% [on another host](publish-cost.md) |
+
+The peak of one set did not change: 11,514; 12,030; 9,943 before all changes, and 12,118; 11,216; 11,606 after. [Profile-guided optimization](profile-guided-optimization.md) raises it.
 
 The rest of the leader's profile is flat. At 1,500 publishes/s without the interval, `send` has 25%, `io_submit` 11%, applying 12%, waiting 13% and all allocation 2.5%.
 At the peak, applying has 39%, mostly cache misses in the index's write buffer. No timer, coroutine frame or parser has 2%.
