@@ -44,7 +44,7 @@ While other requests arrive, scans get a third of the event loop's time. If seve
 | The kernel's socket buffers | The same content in transit, since a server reads whatever it has granted. A waiting connection has none |
 
 With `memory = "64MiB"` and 12,000 connections that each carry one request at a time, that is about 660 MiB in the process. It is
-470 MiB if the files are larger than 16 KiB. A client has one to three [connections](wire-protocol.md#connections) to a server.
+470 MiB if the files are larger than 16 KiB. A client has one [connection](wire-protocol.md#connections) to a server, and up to three during a continued transfer.
 The kernel also needs a few KiB for each socket.
 
 ## Protocol
@@ -76,8 +76,8 @@ The client then resumes its own renewals.
 | A client's process ends | Its grants and its offers are released at once |
 | One client is paused or cut off | Beside its window, it holds at most half of the remaining budget, plus one transfer |
 | Many clients are paused or cut off | The server closes the connections that hold budget after 2 s of silence, if others wait. Those that only wait fail their poll, and keep their position until they answer |
-| The leader fails or is paused | A waiting client has a long poll at each follower, which the new leader answers as soon as it is elected |
-| A member is paused while reads wait in its queue | Their connections fail after 3 to 11 s, and the leader serves them |
+| The leader fails or is paused | A waiting client has a long poll at one follower, which answers as soon as the leader changes |
+| A member is paused while reads wait in its queue | Their connections fail after 22 s, and the leader serves them |
 | No reply is admitted for 4 s, as with a stalled disk | Waiting reads are refused, and their clients try again or ask the leader |
 | Writes hold budget while they wait for a silent lease holder | After 0.5 s they are refused if other transfers wait. Their clients repeat them |
 

@@ -75,7 +75,9 @@ A client's load on a set falls while that set answers late, so the set recovers 
 | Request | In flight | Backoff |
 |---|---|---|
 | A call to a leader, without bulk content | One attempt, [until a later call is answered](wire-protocol.md) | Its timeout doubles from 3 to 30 s |
-| A probe | One for each member, and its repetitions. None to a leader whose round trip is known to be 0.5 s or more | 2 to 8 s while one is unanswered, and at most 3 s once the set has been silent for 10 s, for the rounds of a search and its layout requests too. Long polls report a new leader meanwhile |
+| A long poll, after 0.2 s of a leader's silence | One, at one follower, which answers when its leader changes | It lasts 20 s |
+| A probe of a silent leader | One | After 4 round trips or mean call durations of the client, at least 1.2 s, growing to 8 s. After 0.2 to 2 s while work that could go elsewhere waits for it |
+| A search, once a connection has failed or that probe is unanswered for 0.3 s and 4 round trips | One probe for each member, and its repetitions | 2 to 8 s while one is unanswered, and at most 3 s once the set has been silent for 10 s, for its layout requests too. Long polls report a new leader meanwhile |
 | The renewal of expired watches | 128 single files for each set, and batches of 1,024 in sequence | 2 to 16 s from the second answer that takes over 0.95 s, except under a write lease |
 | A shared read at the owner | None while the proxy is reachable, for 8 round trips of a slow owner, or until the owner has been silent for a sixteenth of `request_timeout` | One ping in 5 round trips measures a slow owner. The proxy repeats its own request for 20 s |
 | A direct renewal beside a relayed one | None for 2 s, if the set's last direct answer took 0.3 s | |

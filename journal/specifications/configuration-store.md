@@ -94,7 +94,7 @@ A set's weight is the capacity of its smallest member. A capacity within 2% of a
 weight, and a weight changes only when the capacity differs from it by more than 4%, so noise moves nothing.
 Each set's target is its share of the 65,536 slots, to within one slot. Moves go only from sets above their target to sets below it, except to [even out bytes](#even-bytes).
 
-1. The controller records moves, at most one for each source and two for each destination, in one version. That version is their epoch.
+1. The controller records moves, at most one for each source and two for each destination, in one version. That version is their epoch. An added set first waits for its [connection window](wire-protocol.md#connections).
 2. It polls each source until the destination owns the slots, and each of its voters has them.
 3. It records the new owners of all finished moves in one version. The source then deletes its copy.
 

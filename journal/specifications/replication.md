@@ -39,7 +39,7 @@ Signs of overload, such as late timers or a replaced leader that turns out to be
 
 Heartbeats and votes have their own connection, and heartbeats never wait for a disk. A campaign starts with a
 pre-vote, so a member that was cut off cannot depose a leader. A client that has lost the leader sends every member a probe,
-which the member answers as soon as it leads.
+which the member answers as soon as it leads. If the leader is only silent, it [asks one follower](architecture.md#overload) instead.
 
 A leader steps down if no majority answers for 1 s, which also limits the round trip within a majority. It also steps down after about 5 s if its entries are lost on the way to a majority
 that answers heartbeats, as with a wrong MTU. So does a leader whose connection has failed on a link that needs over 2 s for a batch of 1 MiB, even if no other member can be elected.

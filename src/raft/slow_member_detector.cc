@@ -51,6 +51,15 @@ Duration find_round_trip_time(const wire::LinkReport& report, MemberId member_id
   return link == report.links().end() ? Duration::zero() : link->round_trip_us() * 1us;
 }
 
+std::uint32_t get_max_searching_count(Quorum& quorum) {
+  std::uint32_t searching_count = 0;
+  for (const auto& [id, member] : quorum.get_members()) {
+    if (member.is_voter && member.is_available())
+      searching_count = std::max(searching_count, member.contact.speed.searching_client_count());
+  }
+  return searching_count;
+}
+
 }  // namespace
 
 SlowMemberDetector::SlowMemberDetector(Node& node, Quorum& quorum)
@@ -188,11 +197,7 @@ void SlowMemberDetector::compare_wakeups(const std::vector<Voter>& voters) {
 // cannot reach the leader, or it is too busy to read their requests. A handover would move a queue of
 // requests to the successor, and have all of them sent again.
 void SlowMemberDetector::compare_client_counts(const ClientTraffic& traffic) {
-  std::uint32_t searching_count = 0;
-  for (const auto& [id, member] : quorum_.get_members()) {
-    if (member.is_voter && member.is_available())
-      searching_count = std::max(searching_count, member.contact.speed.searching_client_count());
-  }
+  const std::uint32_t searching_count = get_max_searching_count(quorum_);
   add_sample(node_.get_id(), pb::SLOW_CAUSE_UNREACHABLE,
              get_sample_score(searching_count >= traffic.connection_count + kClientCountMargin &&
                               !traffic.has_queue &&
@@ -217,9 +222,9 @@ void SlowMemberDetector::select_probe_rate(const std::vector<Voter>& voters, con
   const bool is_late = latency > kLatencyMargin || (has_load && tick_delay > kWakeupMargin);
   late_tick_count_ = is_late ? std::min(late_tick_count_ + 1, kMinLateTickCount) : 0;
 
-  const bool has_new_search =
-      traffic.searching_count > std::exchange(previous_searching_count_, traffic.searching_count) &&
-      now - start_time_ > kElectionSearchDuration;
+  const std::uint32_t searching_count = std::max(traffic.searching_count, get_max_searching_count(quorum_));
+  const bool has_new_search = searching_count > std::exchange(previous_searching_count_, searching_count) &&
+                              now - start_time_ > kElectionSearchDuration;
   const bool suspects_loss = (has_network_suspect_ && probe_rate_ == wire::PROBE_RATE_HIGH) ||
                              has_new_search ||
                              latency > node_.options.heartbeat_interval * kRetransmissionPercent / 100;

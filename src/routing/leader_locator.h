@@ -1,11 +1,13 @@
 // Tracks the leader of each replica set and delivers single attempts to it.
-// When a leader fails or is silent, one search per set finds the next; attempts wait for that search
-// instead of probing for themselves, and attempts in flight to the former leader are abandoned.
-// A leader that answers probes but keeps attempts waiting is not probed again, unless a caller polls it for a
-// stalled log. Its followers are asked instead to answer when they replace it.
+// When a leader fails, one search per set finds the next; attempts wait for that search instead of probing
+// for themselves, and attempts in flight to the former leader are abandoned.
 //
-// An overloaded leader is silent too, so the load of a search must fall as it waits. A late answer counts, an
-// attempt is not repeated while it may be queued, and a probe that stays unanswered slows the search down.
+// A late leader is silent too, and must get no more requests for that. So silence has three stages:
+// 1. One long poll at one follower, which answers when the leader changes. The leader gets nothing.
+// 2. One probe of the leader: much later, unless a caller asks whether the set is unreachable.
+// 3. A search, if that probe stays unanswered. Its load falls as it waits: a late answer counts, an attempt
+// is
+//    not repeated while it may be queued, and an unanswered probe slows the search down.
 //
 // A server whose search outlasts a failover also searches through other servers. It uses the first relay that
 // reaches the leader, until a leader answers directly.
@@ -22,6 +24,7 @@
 #include "proto/set_service.pb.h"
 #include "protocol/volume_layout.h"
 #include "routing/relay_service.h"
+#include "routing/standby_connections.h"
 #include "rpc/transport.h"
 
 namespace shoal {
@@ -47,9 +50,7 @@ class LeaderLocator {
                            Duration max_duration, pb::SetResponse& response, std::vector<Bytes>& payloads,
                            bool& may_have_run);
 
-  // From now on, keeps idle connections to all members of the sets in continued use, so that a new leader
-  // does not face a handshake from every client at once.
-  void enable_standby_connections() { keeps_standby_connections_ = true; }
+  void enable_standby_connections() { standby_connections_.emplace(transport_, layout_); }
   // Requires a server's credential.
   void enable_relays() { may_use_relays_ = true; }
   // Returns the sets whose leader has answered only through a relay for several seconds.
@@ -63,7 +64,8 @@ class LeaderLocator {
 
   // True if a search for the set's leader has had no success for longer than a failover takes, or the leader
   // has reported refuses_sender for that long. For kCommit, also true if its last answer reported a stalled
-  // log. Polling it keeps the set probed, so that the result becomes false again without any other request.
+  // log. A silent leader is probed early only if this is polled. That also keeps the set probed, so that the
+  // result becomes false again without any other request.
   bool is_unreachable(SetId set_id, SetAccess access);
   // True if the leader has answered a moment ago, with a log that was not stalled and without
   // refuses_sender, and has not failed since.
@@ -82,8 +84,11 @@ class LeaderLocator {
     Attempt(EventLoop& loop, Route leader_route) : reply(loop), route(std::move(leader_route)) {}
     Promise<Result<Message>> reply;
     Route route;
+    MonotonicTime send_time;
     MonotonicTime deadline;
-    MonotonicTime overdue_time;  // The leader is probed again then. The maximum afterwards.
+    // The transport times it out only once a later call is answered, so the leader is probed then, unless one
+    // has been. The maximum afterwards.
+    MonotonicTime overdue_time;
   };
 
   // The unanswered probes on one route.
@@ -102,20 +107,22 @@ class LeaderLocator {
     bool may_follow_hint = true;  // Two servers may name each other; only a search breaks that cycle.
     bool is_searching = false;
     bool is_watched = false;
-    bool is_leader_slow = false;            // It has answered a probe during the oldest attempt.
-    bool is_log_stalled = false;            // As of last_answer_time.
-    bool is_refusing_clients = false;       // Likewise.
-    int successor_call_count = 0;           // In flight from wait_for_succession.
-    std::set<Address> successor_addresses;  // Those for which wait_for_succession runs.
-    MonotonicTime last_reply;               // To an attempt, or the start of the first one in flight.
-    MonotonicTime last_progress;            // The same, or the leader's last answer to a probe.
+    bool is_log_stalled = false;       // As of last_answer_time.
+    bool is_refusing_clients = false;  // Likewise.
+    // The long polls in flight, by member and silent leader. The latter is empty in those of a search.
+    std::set<std::pair<Address, Address>> long_polls;
+    std::size_t follower_index = 0;  // Advances when the polled follower fails or names a wrong leader.
+    MonotonicTime last_reply;        // To an attempt, or the start of the first one in flight.
+    MonotonicTime last_progress;     // The same, or the leader's last answer to a probe.
+    MonotonicTime last_long_poll_end_time;
     MonotonicTime last_demand;
+    MonotonicTime last_poll_time;      // Of is_unreachable.
+    MonotonicTime answered_send_time;  // The latest of the attempts and probes that the leader has answered.
     MonotonicTime last_probe_time;
     std::optional<MonotonicTime> last_answer_time;   // The leader's, to an attempt or a probe.
     std::optional<MonotonicTime> first_search_time;  // Since last_answer_time.
     // Since the last answer without refuses_sender.
     std::optional<MonotonicTime> first_refusal_time;
-    std::optional<MonotonicTime> next_standby_time;
     // Of the last probe of the leader, or of a faster attempt since then. Zero again after an idle period.
     Duration round_trip_time{0};
     boost::intrusive::list<Attempt, boost::intrusive::constant_time_size<false>> attempts;
@@ -127,7 +134,8 @@ class LeaderLocator {
   };
 
   SetState& get_state(SetId set_id);
-  void record_answer(SetState& state, const pb::SetResponse& response) const;
+  void merge_layout(const pb::LayoutDelta& delta);
+  void record_answer(SetState& state, const pb::SetResponse& response, MonotonicTime send_time) const;
   void track_refusal(SetState& state, const Address& address, const Result<Message>& reply);
   static void set_leader(SetState& state, const Route& route);
   static void handle_failure(SetState& state, const Address& address, const Address& leader_hint);
@@ -142,18 +150,21 @@ class LeaderLocator {
   MonotonicTime choose_repetition_time(Duration age);
   // Probes every member, directly if `relay` is empty.
   void probe_through_relay(SetId set_id, SetState& state, const Address& relay);
-  static MonotonicTime get_silence_deadline(const SetState& state);
+  // Returns the time at which a silent leader gets a probe.
+  [[nodiscard]] MonotonicTime get_probe_time(const SetState& state) const;
+  void probe_leader(SetId set_id, SetState& state);
   [[nodiscard]] bool has_search_failed(const SetState& state) const;
   void search_for_relay(SetId set_id, SetState& state);
   Task<> wait_for_direct_link(SetId set_id, SetState& state);
   void start_probe(SetId set_id, SetState& state, const Route& route);
   Task<> probe_server(SetId set_id, SetState& state, Route route);
-  Task<Result<pb::SetResponse>> send_probe(SetId set_id, Route route, bool is_long_poll);
-  // Returns true if a follower will report the end of the present leader's term.
-  bool watch_followers(SetId set_id, SetState& state);
-  Task<> wait_for_succession(SetId set_id, SetState& state, Address address);
+  Task<Result<pb::SetResponse>> send_probe(SetId set_id, Route route, pb::Ping ping);
+  // Has one follower report the end of the present leader's term.
+  void watch_follower(SetId set_id, SetState& state);
+  // Has every other member report the start of its own term.
+  void watch_members(SetId set_id, SetState& state);
+  Task<> wait_for_succession(SetId set_id, SetState& state, Address address, Address silent_leader);
   Task<> watch_for_silence(SetId set_id, SetState& state);
-  void refresh_standby_connections(SetId set_id, SetState& state);
   Address choose_layout_source();
 
   Transport& transport_;
@@ -165,8 +176,9 @@ class LeaderLocator {
   bool has_logged_other_volume_ = false;
   MonotonicTime next_refusal_log_time_;
   std::size_t next_seed_index_;
-  bool keeps_standby_connections_ = false;
+  std::optional<StandbyConnections> standby_connections_;
   bool may_use_relays_ = false;
+  Duration mean_attempt_duration_{0};  // Of all sets, so it also shows that this host is slow.
   std::map<SetId, SetState> states_;
   TaskScope tasks_;
 };

@@ -30,19 +30,24 @@ struct Connection::HandshakeStep {
   Result<bool> is_complete = false;
 };
 
-void Connection::connect(const SocketAddress& address, Duration silence_timeout) {
+void Connection::connect(const SocketAddress& address, Duration connect_timeout, Duration silence_timeout) {
   Result<FileDescriptor> socket = start_connect(address);
   if (!socket) return fail(socket.error());
   stream_.socket = *std::move(socket);
   watch_socket();
   watch_->set_read_enabled(false);
   watch_->wait_writable([this, silence_timeout] { shared_from_this()->finish_connect(silence_timeout); });
-  start_setup_timer(context_.options.connect_timeout, "connect");
+  setup_timer_.start(connect_timeout, [this, connect_timeout, silence_timeout] {
+    // A process that has had no CPU time can see this timer before the socket's event.
+    if (is_connected(stream_.socket)) return shared_from_this()->finish_connect(silence_timeout);
+    shared_from_this()->fail(
+        make_error(ErrorCode::kUnavailable, "connect timed out after {} ms", connect_timeout / 1ms));
+  });
 }
 
 void Connection::accept(FileDescriptor socket) {
   stream_.socket = std::move(socket);
-  wait_for_handshake(context_.options.silence_timeout);
+  wait_for_handshake(context_.options.get_max_silence());
 }
 
 void Connection::admit_handshake() {
@@ -104,13 +109,6 @@ void Connection::watch_socket() {
       context_.loop.watch_descriptor(stream_.socket.get(), [this] { shared_from_this()->handle_readable(); });
 }
 
-void Connection::start_setup_timer(Duration timeout, std::string_view operation) {
-  setup_timer_.start(timeout, [this, timeout, operation] {
-    shared_from_this()->fail(
-        make_error(ErrorCode::kUnavailable, "{} timed out after {} ms", operation, timeout / 1ms));
-  });
-}
-
 void Connection::finish_connect(Duration silence_timeout) {
   if (const Status status = get_connect_status(stream_.socket); !status) return fail(status.error());
   wait_for_handshake(silence_timeout);
@@ -126,7 +124,10 @@ void Connection::wait_for_handshake(Duration silence_timeout) {
   set_silence_timeout(stream_.socket, silence_timeout);
   // A new watch, because one that has waited for writability keeps waking the loop for it.
   watch_socket();
-  start_setup_timer(context_.options.handshake_timeout, "TLS handshake");
+  setup_timer_.start(context_.options.handshake_timeout, [this] {
+    shared_from_this()->fail(make_error(ErrorCode::kUnavailable, "TLS handshake timed out after {} ms",
+                                        context_.options.handshake_timeout / 1ms));
+  });
 }
 
 void Connection::start_handshake_step(std::string_view input) {

@@ -38,7 +38,7 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
       : context_(context), observer_(&observer), setup_timer_(context.loop) {}
 
   // Call one of these two, once. The handshake fails if the peer's host is silent for `silence_timeout`.
-  void connect(const SocketAddress& address, Duration silence_timeout);
+  void connect(const SocketAddress& address, Duration connect_timeout, Duration silence_timeout);
   void accept(FileDescriptor socket);
   // Answers ConnectionObserver::handle_handshake_request.
   void admit_handshake();
@@ -107,7 +107,6 @@ class Connection final : public std::enable_shared_from_this<Connection>, public
   };
 
   void watch_socket();
-  void start_setup_timer(Duration timeout, std::string_view operation);
   void finish_connect(Duration silence_timeout);
   void wait_for_handshake(Duration silence_timeout);
   void start_handshake_step(std::string_view input);

@@ -1,5 +1,6 @@
 #include "rpc/inbound_link.h"
 
+#include "rpc/credential_identity.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -107,11 +108,14 @@ void InboundLink::handle_established(Role peer_role) {
   last_input_time_ = context_.loop.now();
   if (peer_role != Role::kServer) connection_->limit_io_time();
   release_handshake_slot();
-  if (const std::optional<std::size_t> limit = owner_.register_peer(peer_)) {
-    pb::CredentialNotice notice;
-    notice.set_reached_connection_limit(*limit);
-    connection_->fail_with_notice({ErrorCode::kUnavailable, "too many client connections"}, notice);
-  }
+  refuse_at_limit(owner_.register_peer(peer_));
+}
+
+void InboundLink::refuse_at_limit(std::optional<std::size_t> limit) {
+  if (!limit) return;
+  pb::CredentialNotice notice;
+  notice.set_reached_connection_limit(*limit);
+  connection_->fail_with_notice({ErrorCode::kUnavailable, "too many client connections"}, notice);
 }
 
 void InboundLink::handle_frame(Frame frame) {
@@ -137,6 +141,8 @@ void InboundLink::handle_frame(Frame frame) {
 void InboundLink::handle_notice(const Frame& frame) {
   const auto notice = decode_body<pb::CredentialNotice>(frame.message.body);
   if (!notice) return fail(notice.error());
+  if (notice->is_auxiliary())
+    return refuse_at_limit(owner_.register_auxiliary_connection(peer_.connection_id));
   const bool is_list_request = !notice->has_known_revocation_digest();
   // Each repetition could queue the whole list.
   if (std::exchange(is_list_request ? has_received_list_request_ : has_received_digest_, true))
@@ -152,10 +158,13 @@ void InboundLink::handle_signal(const Frame& frame) {
 }
 
 // The peer's probes may be queued behind its data, so any input is acknowledged once in each interval.
+// A client's single request needs only its reply.
 void InboundLink::handle_bytes_received() {
   last_input_time_ = context_.loop.now();
   admission_.record_input(peer_.connection_id);
-  if (connection_->get_unsent_size() == 0 &&
+  const bool is_single_request =
+      !std::exchange(has_input_since_send_, true) && unanswered_cost_ > 0 && is_client_role(peer_.role);
+  if (!is_single_request && connection_->get_unsent_size() == 0 &&
       context_.loop.now() - last_send_time_ >= context_.options.keepalive_interval) {
     connection_->send_frame({.kind = FrameKind::kKeepalive});
   }
@@ -164,6 +173,7 @@ void InboundLink::handle_bytes_received() {
 
 void InboundLink::handle_bytes_sent() {
   last_send_time_ = context_.loop.now();
+  has_input_since_send_ = false;
   update_flow_control();
 }
 

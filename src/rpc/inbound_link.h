@@ -20,6 +20,8 @@ class InboundLinkOwner {
   virtual void finish_first_handshake_step() = 0;
   // Returns the limit of connections that this one exceeds, if any.
   virtual std::optional<std::size_t> register_peer(const Peer& peer) = 0;
+  // Likewise, for a registered connection that its client does not depend on.
+  virtual std::optional<std::size_t> register_auxiliary_connection(ConnectionId connection_id) = 0;
   virtual void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) = 0;
 };
 
@@ -53,6 +55,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   void handle_failure(const Error& error) override;
 
   void release_handshake_slot();
+  void refuse_at_limit(std::optional<std::size_t> limit);
   void handle_notice(const Frame& frame);
   void handle_signal(const Frame& frame);
   void send_response(Frame frame, std::size_t request_cost);
@@ -71,6 +74,7 @@ class InboundLink final : public std::enable_shared_from_this<InboundLink>, priv
   bool has_received_digest_ = false;
   bool has_received_list_request_ = false;
   bool is_paused_ = false;
+  bool has_input_since_send_ = false;
   std::size_t unanswered_cost_ = 0;  // The estimated memory of the unanswered requests.
   MonotonicTime last_input_time_ = MonotonicTime::min();
   MonotonicTime last_send_time_;

@@ -85,8 +85,11 @@ std::optional<std::size_t> Listener::register_peer(const Peer& peer) {
   unauthenticated_connections_.remove_connection(peer.connection_id);
   started_handshakes_.remove_connection(peer.connection_id);
   if (!is_client_role(peer.role)) return std::nullopt;
-  const std::size_t limit =
-      max_connection_count_ - std::min(kReservedConnectionCount, max_connection_count_ / 4);
+  const std::size_t limit = get_client_connection_limit();
+  if (client_connection_ids_.size() >= limit && !auxiliary_connection_ids_.empty()) {
+    links_.at(*auxiliary_connection_ids_.begin())
+        ->fail({ErrorCode::kUnavailable, "another client needs the descriptor of this auxiliary connection"});
+  }
   if (client_connection_ids_.size() >= limit) {
     log_warning(
         fmt::format("refused a client: the descriptor limit allows only {} client connections", limit));
@@ -94,6 +97,18 @@ std::optional<std::size_t> Listener::register_peer(const Peer& peer) {
   }
   client_connection_ids_.insert(peer.connection_id);
   return std::nullopt;
+}
+
+// The margin keeps auxiliary connections from evicting each other.
+std::optional<std::size_t> Listener::register_auxiliary_connection(ConnectionId connection_id) {
+  const std::size_t limit = get_client_connection_limit();
+  if (client_connection_ids_.size() > limit - limit / 8) return limit;
+  if (client_connection_ids_.contains(connection_id)) auxiliary_connection_ids_.insert(connection_id);
+  return std::nullopt;
+}
+
+std::size_t Listener::get_client_connection_limit() const {
+  return max_connection_count_ - std::min(kReservedConnectionCount, max_connection_count_ / 4);
 }
 
 void Listener::admit_handshakes() {
@@ -136,6 +151,7 @@ void Listener::remove_link(ConnectionId connection_id, const Address& remote_add
   unauthenticated_connections_.remove_connection(connection_id);
   started_handshakes_.remove_connection(connection_id);
   client_connection_ids_.erase(connection_id);
+  auxiliary_connection_ids_.erase(connection_id);
   if (const auto link = links_.extract(connection_id))
     last_closed_client_input_time_ =
         std::max(last_closed_client_input_time_, link.mapped()->get_last_client_input_time());

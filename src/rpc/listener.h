@@ -2,6 +2,7 @@
 // of their handshakes.
 // Invariant: a new connection waits for this server's work, but not for a peer that stalls its handshake. At
 // either limit, such a peer's connection is closed instead.
+// Invariant: no client is refused while any client has an auxiliary connection.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -9,6 +10,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "rpc/inbound_link.h"
 #include "rpc/pending_connections.h"
@@ -33,10 +35,12 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   void request_handshake(ConnectionId connection_id) override;
   void finish_first_handshake_step() override;
   std::optional<std::size_t> register_peer(const Peer& peer) override;
+  std::optional<std::size_t> register_auxiliary_connection(ConnectionId connection_id) override;
   void remove_link(ConnectionId connection_id, const Address& remote_address, const Error& error) override;
   void send_signal(ConnectionId connection_id, const AdmissionSignal& signal) override;
   void close_stalled_connection(ConnectionId connection_id) override;
 
+  [[nodiscard]] std::size_t get_client_connection_limit() const;
   void admit_handshakes();
   void accept_connections();
   // Closes a connection with an unfinished handshake. Returns false if none is old enough.
@@ -56,8 +60,9 @@ class Listener final : private InboundLinkOwner, private AdmissionControllerOwne
   PendingConnections unauthenticated_connections_;
   PendingConnections started_handshakes_;  // Those of unauthenticated_connections_ that have TLS state.
   absl::flat_hash_set<ConnectionId> client_connection_ids_;
-  std::size_t pending_handshake_count_ = 0;      // Admitted, with their first step unfinished.
-  std::deque<ConnectionId> handshake_requests_;  // Not yet admitted. Some may have closed.
+  std::set<ConnectionId> auxiliary_connection_ids_;  // A subset of those.
+  std::size_t pending_handshake_count_ = 0;          // Admitted, with their first step unfinished.
+  std::deque<ConnectionId> handshake_requests_;      // Not yet admitted. Some may have closed.
   MonotonicTime next_warning_time_;
 };
 

@@ -1,9 +1,9 @@
 #include "rpc/outbound_link.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "proto/credentials.pb.h"
+#include "rpc/credential_identity.h"
 #include "rpc/message_codec.h"
 
 namespace shoal {
@@ -22,17 +22,6 @@ constexpr Duration kIdlePollInterval = 20ms;
 // Exceeds Raft's heartbeat intervals. Two followers that lose their leader's connection together elect
 // another.
 constexpr Duration kHeartbeatReconnectInterval = 500ms;
-// The silence timeout of calls that accept a late reply, as a multiple of a measured delay.
-constexpr int kSilenceTimeoutInDelays = 4;
-// As multiples of TcpTransportOptions::silence_timeout: its limit, and its minimum while the peer's host
-// acknowledges. The path then works, and a new connection would reach the same slow process.
-// After an outage, TCP's next retransmission can be as late again. So the limit and the delay of the next
-// connection must not exceed kMaxHolderOutage + kMaxRenewalRetryDelay together.
-constexpr int kMaxSilenceTimeoutFactor = 11;
-constexpr int kAcknowledgedSilenceTimeoutFactor = 8;
-constexpr int kReconnectDelayDivisor = 16;
-// Exceeds the period of a session's renewals, and the delay between the probes of its search.
-constexpr Duration kSilenceTimeoutRetention = 10s;
 
 }  // namespace
 
@@ -43,7 +32,6 @@ OutboundLink::OutboundLink(TransportContext& context, Address address, Channel c
       admission_(context.loop, *this),
       calls_(context.loop, address_, [this](std::uint64_t call_id) { admission_.cancel_call(call_id); }),
       connect_timer_(context.loop),
-      late_reply_silence_timeout_(context.options.silence_timeout),
       reconnect_timer_(context.loop),
       liveness_timer_(context.loop) {}
 
@@ -56,13 +44,14 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
                               Promise<Result<Message>> reply) {
   if (const Status status = check_can_send(request); !status) return reply.set_value(status.error());
   if (const Status status = admission_.check_can_call(); !status) return reply.set_value(status.error());
-  is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
-  if (request.accepts_late_reply) {
-    const MonotonicTime now = context_.loop.now();
-    if (now >= std::exchange(last_wait_time_, now) + kSilenceTimeoutRetention &&
-        !calls_.accepts_late_replies())
-      late_reply_silence_timeout_ = context_.options.silence_timeout;
+  if (is_declined()) {
+    Error error =
+        make_error(ErrorCode::kUnavailable, "{}: the server has declined a second connection", address_);
+    error.is_connect_failure = true;
+    return reply.set_value(std::move(error));
   }
+  is_client_of_set_ |= service == Service::kSet && is_client();
+  is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
   const std::uint64_t call_id = calls_.add_call(timeout, reply, request.accepts_late_reply);
   if (channel_ == Channel::kDefault && channel == Channel::kHeartbeat)
     backlog_.add_renewal(call_id, std::move(reply));
@@ -82,10 +71,7 @@ void OutboundLink::send_signal(const AdmissionSignal& signal) { send_frame(make_
 
 void OutboundLink::complete_call(std::uint64_t call_id, Result<Message> result) {
   admission_.finish_call(call_id);
-  const Duration duration = calls_.complete_call(call_id, std::move(result));
-  if (duration < late_reply_silence_timeout_ / kSilenceTimeoutInDelays)
-    late_reply_silence_timeout_ =
-        std::max(context_.options.silence_timeout, kSilenceTimeoutInDelays * duration);
+  calls_.complete_call(call_id, std::move(result));
 }
 
 void OutboundLink::handle_signal(const Frame& frame) {
@@ -105,6 +91,7 @@ void OutboundLink::handle_notice(const Frame& frame) {
     if (context_.receives_revocations()) connection_->merge_revocations(notice->revocations());
   } else if (notice->has_reached_connection_limit()) {
     next_connect_time_ = context_.loop.now() + kConnectionLimitDelay;
+    if (is_auxiliary()) decline_end_time_ = context_.loop.now() + context_.options.idle_bulk_timeout;
     peer_ = {};  // It counts as a failure to connect.
     connection_->fail(make_error(ErrorCode::kUnavailable,
                                  "the server's descriptor limit allows only {} client connections",
@@ -144,7 +131,8 @@ void OutboundLink::send(Service service, Message message) {
 }
 
 void OutboundLink::prepare_connection() {
-  if (!connection_) send_frame({.kind = FrameKind::kKeepalive});
+  is_client_of_set_ |= is_client();
+  if (!connection_ && !is_declined()) send_frame({.kind = FrameKind::kKeepalive});
 }
 
 Status OutboundLink::check_can_send(const Message& message) const {
@@ -162,6 +150,11 @@ void OutboundLink::send_frame(const Frame& frame) {
     if (context_.receives_revocations()) {
       pb::CredentialNotice notice;
       notice.set_known_revocation_digest(context_.received_revocations.get_verified_list().get_digest());
+      connection_->send_notice(notice);
+    }
+    if (is_auxiliary()) {
+      pb::CredentialNotice notice;
+      notice.set_is_auxiliary(true);
       connection_->send_notice(notice);
     }
   }
@@ -200,39 +193,17 @@ void OutboundLink::connect_to_host(const Result<HostResolver::SocketAddresses>& 
 }
 
 void OutboundLink::start_connect(const SocketAddress& address) {
-  connect_start_time_ = context_.loop.now();
-  connection_->shared_from_this()->connect(address, get_silence_timeout());
+  const TcpTransportOptions& options = context_.options;
+  const bool is_tolerant = tolerates_delays();
+  socket_address_ = address;
+  connection_->shared_from_this()->connect(
+      address, is_tolerant ? options.get_long_connect_timeout() : options.connect_timeout,
+      is_tolerant ? options.get_max_silence() : options.silence_timeout);
 }
 
-Duration OutboundLink::get_silence_timeout() const {
-  return calls_.accepts_late_replies() ? late_reply_silence_timeout_ : context_.options.silence_timeout;
-}
+bool OutboundLink::is_client() const { return is_client_role(context_.tls_context.get_role()); }
 
-void OutboundLink::raise_silence_timeout(Duration delay) {
-  late_reply_silence_timeout_ = std::clamp(kSilenceTimeoutInDelays * delay, late_reply_silence_timeout_,
-                                           kMaxSilenceTimeoutFactor * context_.options.silence_timeout);
-}
-
-// The first replacement is not delayed.
-void OutboundLink::back_off_after_silence() {
-  const Duration timeout = get_silence_timeout();
-  const Duration max_delay = (timeout - context_.options.silence_timeout) / kReconnectDelayDivisor;
-  next_connect_time_ =
-      std::max(next_connect_time_, context_.loop.now() + generate_jitter(context_.loop, max_delay));
-  raise_silence_timeout(timeout);
-}
-
-bool OutboundLink::has_silence_expired(Duration silence) const {
-  const Duration min_timeout = context_.options.silence_timeout;
-  if (silence < min_timeout || silence < get_silence_timeout()) return false;
-  return silence >= kAcknowledgedSilenceTimeoutFactor * min_timeout || !calls_.accepts_late_replies() ||
-         !connection_->is_acknowledged();
-}
-
-void OutboundLink::handle_established(Role peer_role) {
-  peer_ = {++context_.last_connection_id, peer_role};
-  connect_start_time_.reset();
-}
+void OutboundLink::handle_established(Role peer_role) { peer_ = {++context_.last_connection_id, peer_role}; }
 
 void OutboundLink::handle_frame(Frame frame) {
   backlog_.record_frame(frame);
@@ -259,8 +230,8 @@ void OutboundLink::handle_frame(Frame frame) {
 
 void OutboundLink::handle_bytes_received() {
   if (is_bulk_ && !calls_.empty() && connection_->is_transferring()) calls_.record_progress();
-  if (!std::exchange(liveness_.has_received, true))
-    raise_silence_timeout(liveness_.unacknowledged_check_count * context_.options.keepalive_interval);
+  liveness_.has_received = true;
+  path_probe_.reset();
   liveness_.is_answer_owed = false;
 }
 
@@ -277,9 +248,6 @@ void OutboundLink::handle_failure(const Error& error) {
     next_connect_time_ = std::max(next_connect_time_, context_.loop.now() + context_.options.reconnect_delay);
     ++failed_connect_count_;
   }
-  if (const auto start_time = std::exchange(connect_start_time_, std::nullopt);
-      start_time && context_.loop.now() - *start_time >= context_.options.silence_timeout)
-    back_off_after_silence();
   if (error.code != ErrorCode::kAccessDenied) {
     refusal_ = {};
   } else if (const MonotonicTime now = context_.loop.now(); now >= refusal_.retry_time) {
@@ -292,9 +260,9 @@ void OutboundLink::handle_failure(const Error& error) {
   peer_ = {};
   liveness_ = {};
   liveness_timer_.cancel();
+  path_probe_.reset();
   admission_.reset();
   backlog_ = {};
-  if (calls_.accepts_late_replies()) last_wait_time_ = context_.loop.now();
   calls_.fail_all_calls(call_error);
 }
 
@@ -320,39 +288,60 @@ void OutboundLink::schedule_liveness_check() {
 
 // Silence is counted in checks, not in elapsed time, so that a pause of this process closes nothing.
 void OutboundLink::check_liveness() {
-  const TcpTransportOptions& options = context_.options;
   backlog_.expire_delayed_renewals(*connection_);
   calls_.remove_expired_calls();
-  if (calls_.accepts_late_replies()) last_wait_time_ = context_.loop.now();
   if (calls_.empty() && !liveness_.is_answer_owed) {
     liveness_ = {};
+    path_probe_.reset();
     return;
   }
   ++liveness_.check_count;
-  const Duration silence = liveness_.silent_check_count * options.keepalive_interval;
   if (std::exchange(liveness_.has_received, false)) {
     liveness_.silent_check_count = liveness_.unacknowledged_check_count = 0;
     liveness_.next_probe_check_count =
         liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
     // Shows the server that a slow reply, which holds its budget, is still being read.
     if (connection_->is_receiving_message()) send_frame({.kind = FrameKind::kKeepalive});
-  } else if (!liveness_.is_answer_owed && liveness_.check_count < liveness_.next_probe_check_count) {
-    // The peer has answered since the last send, and the next probe is not due.
-  } else if (!has_silence_expired(silence)) {
-    if (!connection_->is_acknowledged()) ++liveness_.unacknowledged_check_count;
-    // One probe gets an answer. Those after 1, 2, 4... silence timeouts only show a host that has vanished.
-    const auto timeout_count = static_cast<std::uint64_t>(silence / options.silence_timeout);
-    if (silence == 0s || (silence % options.silence_timeout < options.keepalive_interval &&
-                          std::has_single_bit(timeout_count)))
-      connection_->send_frame({.kind = FrameKind::kKeepalive});
-    ++liveness_.silent_check_count;
-  } else {
-    back_off_after_silence();
-    return connection_->fail(
-        make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms", silence / 1ms));
+  } else if (!(tolerates_delays() ? check_delayed_peer() : check_prompt_peer())) {
+    return fail_silent_connection();
   }
   liveness_.is_check_scheduled = false;
   schedule_liveness_check();
+}
+
+bool OutboundLink::check_prompt_peer() {
+  if (!liveness_.is_answer_owed && liveness_.check_count < liveness_.next_probe_check_count) return true;
+  if (get_silence() >= context_.options.silence_timeout) return false;
+  if (liveness_.silent_check_count++ == 0) connection_->send_frame({.kind = FrameKind::kKeepalive});
+  return true;
+}
+
+bool OutboundLink::check_delayed_peer() {
+  const TcpTransportOptions& options = context_.options;
+  if (get_silence() >= options.get_max_silence()) return false;
+  // The transport answers this even if the handlers are slow.
+  if (++liveness_.silent_check_count == options.get_max_silence() / options.keepalive_interval / 2)
+    connection_->send_frame({.kind = FrameKind::kKeepalive});
+  // If the peer's host acknowledges, the path works, and a new connection would reach the same slow process.
+  if (connection_->is_acknowledged()) {
+    liveness_.unacknowledged_check_count = 0;
+    path_probe_.reset();
+  } else if (++liveness_.unacknowledged_check_count * options.keepalive_interval > options.silence_timeout &&
+             !path_probe_) {
+    path_probe_ =
+        std::make_unique<PathProbe>(context_.loop, socket_address_, options.get_long_connect_timeout(),
+                                    options.get_max_silence(), [this] { fail_silent_connection(); });
+  }
+  return true;
+}
+
+Duration OutboundLink::get_silence() const {
+  return liveness_.silent_check_count * context_.options.keepalive_interval;
+}
+
+void OutboundLink::fail_silent_connection() {
+  connection_->shared_from_this()->fail(
+      make_error(ErrorCode::kUnavailable, "no answer to keepalive probes for {} ms", get_silence() / 1ms));
 }
 
 }  // namespace shoal

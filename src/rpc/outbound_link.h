@@ -2,10 +2,10 @@
 // connection that has failed or become silent. An idle link to a replica set closes its connection unless it
 // is the default one, and any other idle link runs no timer.
 //
-// A queue looks like silence, and a replacement discards its replies and adds a handshake to it. So while a
-// call accepts a late reply, the silence timeout follows the measured delays and grows with each closure.
-// A raised timeout delays the end of a partition. So only delays in the network raise it, not a pause of the
-// peer's process, and it returns to its minimum when such calls cease.
+// A queue looks like silence, whether it is in the network, at the server or on this host. A replacement
+// would discard its replies and add a handshake to it. So a client's link to a replica set tolerates delays,
+// as does any link while a call accepts a late reply: it keeps a silent connection until a PathProbe
+// overtakes it.
 #pragma once
 
 #include <memory>
@@ -14,6 +14,7 @@
 #include "rpc/admission_client.h"
 #include "rpc/backlog_detector.h"
 #include "rpc/connection.h"
+#include "rpc/path_probe.h"
 #include "rpc/pending_calls.h"
 
 namespace shoal {
@@ -31,9 +32,10 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   // changed.
   void schedule_reconnect(Duration window);
   [[nodiscard]] bool is_established() const { return peer_.connection_id != 0; }
-  // True if it is not established, and an attempt to connect has failed within about a second.
+  // True if it is not established, and an attempt to connect has failed within about a second, or the
+  // server has no descriptor for it.
   [[nodiscard]] bool has_failed_to_connect() const {
-    return !is_established() && context_.loop.now() < next_connect_time_ + 1s;
+    return (!is_established() && context_.loop.now() < next_connect_time_ + 1s) || is_declined();
   }
   [[nodiscard]] bool has_connection() const { return connection_ != nullptr; }
   [[nodiscard]] bool has_backlog() const { return backlog_.has_backlog(); }
@@ -61,19 +63,24 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   void resolve_and_connect();
   void connect_to_host(const Result<HostResolver::SocketAddresses>& addresses);
   void start_connect(const SocketAddress& address);
-  [[nodiscard]] Duration get_silence_timeout() const;
-  // Keeps the result of get_silence_timeout well above `delay`.
-  void raise_silence_timeout(Duration delay);
-  void back_off_after_silence();
-  [[nodiscard]] bool has_silence_expired(Duration silence) const;
+  [[nodiscard]] bool is_client() const;
+  [[nodiscard]] bool is_auxiliary() const { return channel_ != Channel::kDefault && is_client(); }
+  [[nodiscard]] bool is_declined() const { return context_.loop.now() < decline_end_time_; }
+  [[nodiscard]] bool tolerates_delays() const { return is_client_of_set_ || calls_.accepts_late_replies(); }
   void schedule_liveness_check();
   void check_liveness();
+  // Both follow a check without input. They return false if the connection has been silent for too long.
+  bool check_prompt_peer();
+  bool check_delayed_peer();
+  [[nodiscard]] Duration get_silence() const;
+  void fail_silent_connection();
   void schedule_idle_check();
 
   TransportContext& context_;
   const Address address_;
   const Channel channel_;
   bool is_bulk_ = false;  // A call on kBulk or kStream has started since the link last had no calls.
+  bool is_client_of_set_ = false;
   AdmissionClient admission_;
   PendingCalls calls_;
   BacklogDetector backlog_;
@@ -83,9 +90,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
 
   Timer connect_timer_;
   MonotonicTime next_connect_time_;
-  std::optional<MonotonicTime> connect_start_time_;  // Present until the connection is established.
-  Duration late_reply_silence_timeout_;
-  MonotonicTime last_wait_time_;          // When a call that accepts a late reply was last seen pending.
+  MonotonicTime decline_end_time_;  // Until then, an auxiliary link fails its calls without a handshake.
+  SocketAddress socket_address_;    // Of connection_.
   std::size_t failed_connect_count_ = 0;  // Selects among the addresses of a host name.
   bool is_resolving_ = false;             // A lookup may outlast several connection attempts.
   bool is_waiting_for_address_ = false;
@@ -105,11 +111,12 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     bool has_received = false;    // Since the last check.
     bool is_answer_owed = false;  // Bytes were sent after the last ones were received.
     int silent_check_count = 0;
-    int unacknowledged_check_count = 0;  // Those of silent_check_count with unacknowledged bytes.
+    int unacknowledged_check_count = 0;  // The last of them, with unacknowledged bytes.
     int check_count = 0;
     int next_probe_check_count = 0;  // Applies unless an answer is owed.
   } liveness_;
   Timer liveness_timer_;
+  std::unique_ptr<PathProbe> path_probe_;  // Only while the connection is silent.
 
   std::optional<bool> has_recent_call_;  // Since the last idle check. Present while `idle_timer_` runs.
   Timer idle_timer_{context_.loop};

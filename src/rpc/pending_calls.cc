@@ -19,13 +19,11 @@ std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> 
   return last_call_id_;
 }
 
-Duration PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
+void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) {
   const auto call = calls_.extract(call_id);
-  if (!call) return Duration::max();
-  const MonotonicTime current_time = loop_.now();
-  queue_delay_.record_reply(call.mapped().start_time, current_time);
+  if (!call) return;
+  queue_delay_.record_reply(call.mapped().start_time, loop_.now());
   call.mapped().reply.set_value(std::move(result));
-  return current_time - call.mapped().start_time;
 }
 
 bool PendingCalls::accepts_late_replies() const {

@@ -19,8 +19,8 @@ class PendingCalls {
 
   // Returns the call id, which is never reused.
   std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply, bool accepts_late_reply = false);
-  // Returns the duration of the call. Has no effect, and returns the maximum, if the call has timed out.
-  Duration complete_call(std::uint64_t call_id, Result<Message> result);
+  // Has no effect if the call has timed out.
+  void complete_call(std::uint64_t call_id, Result<Message> result);
   void fail_all_calls(const Error& error);
   void fail_calls_through(std::uint64_t max_call_id, const Error& error);
   // Restarts the timeouts of the calls that may be waiting behind other messages.

@@ -134,6 +134,10 @@ Status get_connect_status(const FileDescriptor& socket) {
   return {};
 }
 
+bool is_connected(const FileDescriptor& socket) {
+  return static_cast<bool>(query_address(socket, ::getpeername));
+}
+
 std::size_t get_unacknowledged_size(const FileDescriptor& socket) {
   int size = 0;
   ::ioctl(socket.get(), SIOCOUTQ, &size);

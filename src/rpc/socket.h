@@ -34,6 +34,7 @@ Address get_remote_address(const FileDescriptor& socket);
 // The socket becomes writable when the attempt has ended. get_connect_status then returns its result.
 Result<FileDescriptor> start_connect(const SocketAddress& address);
 Status get_connect_status(const FileDescriptor& socket);
+bool is_connected(const FileDescriptor& socket);
 
 // Returns the bytes that were written to `socket` and that the peer's host has not acknowledged.
 std::size_t get_unacknowledged_size(const FileDescriptor& socket);

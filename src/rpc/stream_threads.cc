@@ -24,6 +24,7 @@ class StreamThreads::Worker {
           TcpTransportOptions options = context.options;
           options.credential_poll_interval = 0s;
           options.receives_revocations = false;
+          options.shared_content_call_count = 0;
           transport_.emplace(thread_.get_loop(), tls_context, options, context.resolver);
           transport_->set_revocations(revocations);
         });

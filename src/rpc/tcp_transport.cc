@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "proto/credentials.pb.h"
+#include "rpc/credential_identity.h"
 #include "rpc/credential_reloader.h"
 #include "rpc/listener.h"
 #include "rpc/message_codec.h"
@@ -18,6 +19,7 @@ namespace {
 // each of 400.
 constexpr Duration kReconnectWindowPerInboundConnection = 5ms;
 constexpr Duration kReconnectWindowPerAddress = 100ms;
+constexpr Duration kSharedContentPeriod = 10s;
 
 Result<FileDescriptor> listen_on_host(const HostAndPort& address) {
   SHOAL_ASSIGN(const std::vector<SocketAddress> socket_addresses, resolve_address(address));
@@ -38,6 +40,18 @@ struct TcpTransport::State {
     std::unique_ptr<OutboundLink>& link = outbound_links[address].at(static_cast<std::size_t>(channel));
     if (!link) link = std::make_unique<OutboundLink>(context, address, channel);
     return *link;
+  }
+
+  // A token bucket for each address. See TcpTransportOptions::shared_content_call_count.
+  bool try_share_default_link(const Address& address) {
+    const int call_count = context.options.shared_content_call_count;
+    if (call_count == 0 || !is_client_role(context.tls_context.get_role())) return false;
+    const MonotonicTime now = context.loop.now();
+    MonotonicTime& refill_time = content_refill_times.try_emplace(address, now).first->second;
+    // The debt of a continued transfer keeps all of its calls off the default connection.
+    refill_time = std::min(std::max(refill_time, now) + kSharedContentPeriod / call_count,
+                           now + 2 * kSharedContentPeriod);
+    return refill_time <= now + kSharedContentPeriod;
   }
 
   OutboundLink& get_bulk_link(const Address& address, Service service) {
@@ -65,6 +79,7 @@ struct TcpTransport::State {
 
   TransportContext context;
   absl::flat_hash_map<Address, std::array<std::unique_ptr<OutboundLink>, kChannelCount>> outbound_links;
+  absl::flat_hash_map<Address, MonotonicTime> content_refill_times;
   std::optional<Listener> listener;
   StreamThreads stream_threads{context};
   std::optional<CredentialReloader> credential_reloader;
@@ -152,6 +167,11 @@ void TcpTransport::start_call(const Address& address, Channel channel, Service s
                                                         std::move(reply));
   }
   const bool is_stream = channel == Channel::kStream;
+  const bool has_content = is_stream || channel == Channel::kBulk;
+  if (has_content && service == Service::kSet && state_->try_share_default_link(address)) {
+    return state_->get_link(address, Channel::kDefault)
+        .start_call(channel, service, std::move(request), timeout, std::move(reply));
+  }
   if (is_stream && state_->stream_threads.assign_thread(address)) {
     // A process that has run out of descriptors continues on the connection that it has.
     auto try_default_link = [this, address, service, request, timeout, reply] {
@@ -163,8 +183,8 @@ void TcpTransport::start_call(const Address& address, Channel channel, Service s
     return state_->stream_threads.start_call(address, service, std::move(request), timeout,
                                              {std::move(reply), std::move(try_default_link)});
   }
-  OutboundLink& link = is_stream || channel == Channel::kBulk ? state_->get_bulk_link(address, service)
-                                                              : state_->get_link(address, channel);
+  OutboundLink& link =
+      has_content ? state_->get_bulk_link(address, service) : state_->get_link(address, channel);
   link.start_call(channel, service, std::move(request), timeout, std::move(reply));
 }
 

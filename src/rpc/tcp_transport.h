@@ -31,11 +31,15 @@ struct SocketThreadOptions {
 struct TcpTransportOptions {
   // A connection that owes a reply is probed at this interval, and less often while it answers the probes.
   Duration keepalive_interval = 500ms;
-  // A connection that answers no probe for this long is closed, and replaced by the next call.
+  // A connection that answers no probe for this long is closed, and replaced by the next call. One that
+  // tolerates delays (see OutboundLink) gets a PathProbe instead.
   Duration silence_timeout = 2s;
   // A bulk or stream connection to a replica set is closed after one or two such periods without a call. It
   // exceeds the time for which a leader pushes to the connection of a request.
   Duration idle_bulk_timeout = 1min;
+  // A client's default connection to a server carries this many calls with file content at once, and as many
+  // again in each 10 s. Only further ones open a bulk or stream connection.
+  int shared_content_call_count = 4;
   // A connection attempt waits this long for the name service, and then uses the last address, if any.
   Duration resolve_timeout = 50ms;
   Duration connect_timeout = 1s;
@@ -62,6 +66,12 @@ struct TcpTransportOptions {
   // Unless this side is a server, it refuses the servers that other servers report as revoked.
   bool receives_revocations = true;
   SocketThreadOptions socket_threads;
+
+  // After an outage, TCP's next retransmission can be as late again. So this and the time to reconnect must
+  // not exceed kMaxHolderOutage + kMaxRenewalRetryDelay together.
+  [[nodiscard]] constexpr Duration get_max_silence() const { return 11 * silence_timeout; }
+  // For a link that tolerates delays. TCP repeats its SYN after 1 and 3 s, so no gap exceeds 2 s.
+  [[nodiscard]] constexpr Duration get_long_connect_timeout() const { return 5 * connect_timeout; }
 };
 
 class TcpTransport final : public Transport {

@@ -37,6 +37,7 @@ enum class Service : std::uint8_t {
 };
 
 // Each channel to an address is a separate connection, so bulk data does not delay small messages.
+// A client's occasional calls with content to Service::kSet use the connection of kDefault.
 // Until a connection for kBulk is open, its calls to Service::kSet use that of kDefault if it is idle.
 // kStream is for calls with the content of large files. The peer cannot push over its connection.
 // kHeartbeat also carries the renewals and probes that would wait behind the data on kDefault.

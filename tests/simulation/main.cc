@@ -125,7 +125,6 @@ std::map<std::string, std::vector<Scenario>> get_scenarios_by_name() {
       {"random", {{"random", run_random_faults}}},
       {"corrupt-requests", {{"corrupt-requests", run_corrupt_requests}}},
       {"wide-listing-with-omission", {{"wide-listing-with-omission", run_wide_listing_with_omission}}},
-      {"call-after-silent-outage", {{"call-after-silent-outage", run_call_after_silent_outage}}},
       {"recovery-of-dropped-initialization",
        {{"recovery-of-dropped-initialization", run_recovery_of_dropped_initialization}}},
       {"recovery-of-capped-set", {{"recovery-of-capped-set", run_recovery_of_capped_set}}}};

@@ -126,12 +126,7 @@ void run_buffered_chunk_without_witness(Simulation& simulation) {
   expect_value(simulation.run_task(file->sync_writes()), "sync_writes after the outage");
 }
 
-const DirectedScenarios kScenarios{{"idle-client-of-removed-set", run_idle_client_of_removed_set},
-                                   {"move-source-without-witness", run_move_source_without_witness},
-                                   {"buffered-chunk-without-witness", run_buffered_chunk_without_witness}};
-
-}  // namespace
-
+// A client with a short timeout calls a set whose members have returned from a loss of power.
 void run_call_after_silent_outage(Simulation& simulation) {
   constexpr Duration kRequestTimeout = 5s;
   ClusterOptions options = generate_witness_options(simulation);
@@ -150,5 +145,12 @@ void run_call_after_silent_outage(Simulation& simulation) {
   expect_true(read_attributes().code() != ErrorCode::kTimeout,
               "a call timed out although its set is healthy");
 }
+
+const DirectedScenarios kScenarios{{"idle-client-of-removed-set", run_idle_client_of_removed_set},
+                                   {"move-source-without-witness", run_move_source_without_witness},
+                                   {"buffered-chunk-without-witness", run_buffered_chunk_without_witness},
+                                   {"call-after-silent-outage", run_call_after_silent_outage}};
+
+}  // namespace
 
 }  // namespace shoal::simulation

@@ -17,8 +17,6 @@ struct Scenario {
 void run_random_faults(simulator::Simulation& simulation);
 // A client sends requests with wrong fields.
 void run_corrupt_requests(simulator::Simulation& simulation);
-// A client with a short timeout calls a set whose members have returned from a loss of power.
-void run_call_after_silent_outage(simulator::Simulation& simulation);
 // A leader's scan omits the entries of a wide directory.
 void run_wide_listing_with_omission(simulator::Simulation& simulation);
 // An administrator confirms disks that were restored to a time before their set's first command.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "control/config/space_planner.h"
+#include "routing/standby_connections.h"
 
 namespace shoal {
 namespace {
@@ -199,6 +200,10 @@ void Rebalancer::start_operations() {
     } else if (is_drained(set)) {
       tasks_.spawn(run_operation(set_id, {OperationKind::kVerifyEmpty}));
     } else if (!set.is_initialized() && monitor_.find_leader(set_id) != nullptr) {
+      if (get_owned_slots(set_id).empty()) {
+        const Duration window = get_connection_window(configuration_.get_layout().list_current_sets().size());
+        first_move_times_.try_emplace(set_id, loop_.now() + window);
+      }
       tasks_.spawn(run_operation(set_id, {OperationKind::kInitialize}));
     }
   }
@@ -355,6 +360,7 @@ bool Rebalancer::is_rebuilding(SetId set_id) const {
 }
 
 bool Rebalancer::can_start_move(SetId set_id) const {
+  if (first_move_times_.contains(set_id) && loop_.now() < first_move_times_.at(set_id)) return false;
   return configuration_.find_set(set_id)->is_initialized() && monitor_.find_leader(set_id) != nullptr &&
          !is_rebuilding(set_id);
 }

@@ -77,7 +77,8 @@ class Rebalancer {
   UsageSurvey survey_;
   MoveMonitor move_monitor_;
   std::set<SetId> discarding_set_ids_;
-  std::set<SetId> unreachable_set_ids_;  // Their last call has timed out.
+  std::set<SetId> unreachable_set_ids_;              // Their last call has timed out.
+  std::map<SetId, MonotonicTime> first_move_times_;  // Of added sets. See get_connection_window.
   std::map<SetId, Operation> operations_;
   std::vector<SetId> finished_set_ids_;
   TaskScope tasks_;

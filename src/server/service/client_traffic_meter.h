@@ -17,14 +17,18 @@ class ClientTrafficMeter {
     request_times_[peer.connection_id] = now;
     if (request.ping().waits_for_leadership() && !request.ping().is_long_poll())
       search_times_[peer.connection_id] = now;
+    if (!request.ping().silent_leader_address().empty()) silence_report_time_ = now;
   }
   void record_reply(std::size_t byte_count) { reply_bytes_ += byte_count; }
 
   ClientTraffic measure_traffic(MonotonicTime now) {
     remove_expired_connections(now);
-    return {.connection_count = static_cast<std::uint32_t>(request_times_.size()),
-            .searching_count = static_cast<std::uint32_t>(search_times_.size()),
-            .reply_bytes = reply_bytes_};
+    // Reports of a silent leader count as one search, which makes it test its links but not hand over.
+    const std::size_t min_searching_count = now <= silence_report_time_ + kWindowDuration ? 1 : 0;
+    return {
+        .connection_count = static_cast<std::uint32_t>(request_times_.size()),
+        .searching_count = static_cast<std::uint32_t>(std::max(search_times_.size(), min_searching_count)),
+        .reply_bytes = reply_bytes_};
   }
 
  private:
@@ -40,6 +44,7 @@ class ClientTrafficMeter {
   absl::flat_hash_map<ConnectionId, MonotonicTime> request_times_;
   absl::flat_hash_map<ConnectionId, MonotonicTime> search_times_;
   MonotonicTime expiry_check_time_ = MonotonicTime::min();
+  MonotonicTime silence_report_time_ = MonotonicTime::min();
   std::uint64_t reply_bytes_ = 0;
 };
 

@@ -49,8 +49,8 @@ TEST_F(OverloadedLeaderTest, RefusedRequestIsRepeatedLessAndLessOften) {
 
 TEST_F(OverloadedLeaderTest, LeaderThatAnswersOnlyProbesIsProbedLessOften) {
   call_until_timeout(/*refuses_requests=*/false);
-  EXPECT_GE(probe_count_, kRequestTimeout / 2s);
-  EXPECT_LE(probe_count_, 2 * kRequestTimeout / 1s);
+  EXPECT_GE(probe_count_, kRequestTimeout / 8s);
+  EXPECT_LE(probe_count_, kRequestTimeout / 2s);
 }
 
 }  // namespace

@@ -1,19 +1,20 @@
 #include <gmock/gmock.h>
 
 #include "routing/router.h"
+#include "rpc/message_codec.h"
 #include "simulator/simulation.h"
 
 namespace shoal {
 namespace {
 
-// Answers every call with an empty message, and records the connections that are prepared.
+// Answers every call with `response`, and records the connections that are prepared.
 class RecordingTransport final : public Transport {
  public:
   explicit RecordingTransport(EventLoop& loop) : loop_(loop) {}
 
   void start_call(const Address& /*address*/, Channel /*channel*/, Service /*service*/, Message /*request*/,
                   Duration /*timeout*/, Promise<Result<Message>> reply) override {
-    reply.set_value(Message());
+    reply.set_value(encode_message(response));
   }
   void send(const Address& /*address*/, Channel /*channel*/, Service /*service*/,
             Message /*message*/) override {}
@@ -26,6 +27,8 @@ class RecordingTransport final : public Transport {
   EventLoop& get_loop() override { return loop_; }
 
   std::vector<Address> take_prepared_addresses() { return std::exchange(addresses_, {}); }
+
+  pb::SetResponse response;
 
  private:
   EventLoop& loop_;
@@ -73,6 +76,30 @@ TEST_F(StandbyConnectionsTest, AreNotOpenedWhileTheSetIsRarelyUsed) {
     EXPECT_THAT(call_after(10ms), testing::IsEmpty());
   }
   EXPECT_THAT(call_after(9s), testing::ElementsAre("a", "b", "c"));
+}
+
+TEST_F(StandbyConnectionsTest, AreOpenedToNewSetsThroughoutTheWindow) {
+  constexpr SetId kSetCount = 200;
+  const auto add_sets = [this](std::uint64_t version, SetId first_id) {
+    pb::LayoutDelta& delta = *transport_.response.mutable_layout_delta();
+    delta.Clear();
+    delta.set_base_version(version - 1);
+    delta.set_version(version);
+    for (SetId set_id = first_id; set_id < first_id + kSetCount; ++set_id) {
+      pb::ReplicaSet& replica_set = *delta.add_replica_sets();
+      replica_set.set_id(set_id);
+      replica_set.add_servers()->set_address(std::to_string(set_id));
+    }
+    return call_after(0s).size();
+  };
+  add_sets(2, 2);
+  router_.enable_standby_connections();
+  const std::size_t initial_count = add_sets(3, 2 + kSetCount);
+  simulation_.run_for(15s);
+  const std::size_t first_half_count = initial_count + transport_.take_prepared_addresses().size();
+  EXPECT_NEAR(first_half_count, 0.5 * kSetCount, 0.2 * kSetCount);
+  simulation_.run_for(15s);
+  EXPECT_EQ(first_half_count + transport_.take_prepared_addresses().size(), kSetCount);
 }
 
 TEST_F(StandbyConnectionsTest, AreNotOpenedUnlessEnabled) {

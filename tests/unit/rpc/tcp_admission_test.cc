@@ -80,6 +80,22 @@ TEST_F(TcpTransportTest, BulkCallOpensAConnectionOnlyIfTheDefaultOneIsBusy) {
   EXPECT_NE(received_[2].peer.connection_id, received_[1].peer.connection_id);
 }
 
+TEST_F(TcpTransportTest, OnlyFrequentContentOpensAnotherConnection) {
+  TcpTransportOptions options = kOptions;
+  options.shared_content_call_count = 2;
+  start_client(options);
+  server_->set_handler(Service::kSet, record_messages());
+  for (const Channel channel : {Channel::kDefault, Channel::kBulk, Channel::kStream})
+    client_->start_call(address_, channel, Service::kSet, {}, 1min, Reply(loop_));
+  for (int index = 0; index < 8; ++index)
+    client_->start_call(address_, Channel::kStream, Service::kSet, {}, 1min, Reply(loop_));
+  ASSERT_TRUE(wait_until_received(11));
+  std::map<ConnectionId, int> call_counts;
+  for (const ReceivedMessage& request : received_) ++call_counts[request.peer.connection_id];
+  EXPECT_THAT(call_counts,
+              testing::UnorderedElementsAre(testing::Pair(testing::_, 3), testing::Pair(testing::_, 8)));
+}
+
 TEST_F(TcpTransportTest, BulkCallSharesTheDefaultConnectionWithAProbe) {
   server_->set_handler(Service::kSet, record_messages());
   client_->start_call(address_, Channel::kDefault, Service::kSet, {.is_probe = true}, 1min, Reply(loop_));

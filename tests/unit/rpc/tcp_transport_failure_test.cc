@@ -2,8 +2,10 @@
 #include <array>
 #include <cerrno>
 #include <deque>
+#include <map>
 
 #include "rpc/connection.h"
+#include "rpc/path_probe.h"
 #include "rpc/pending_connections.h"
 #include "unit/rpc/tcp_transport_fixture.h"
 
@@ -36,17 +38,20 @@ class FrameClient final : public ConnectionObserver {
   FrameClient(EpollEventLoop& loop, TlsContext tls_context, TcpTransportOptions options,
               const Address& address)
       : context_{.loop = loop, .tls_context = std::move(tls_context), .options = options} {
-    connection_->connect(*parse_numeric_address(*parse_address(address)), context_.options.silence_timeout);
+    connection_->connect(*parse_numeric_address(*parse_address(address)), options.connect_timeout,
+                         options.silence_timeout);
   }
   ~FrameClient() override { connection_->close(); }
 
   Connection& get_connection() { return *connection_; }
 
   void handle_established(Role /*peer_role*/) override {}
-  void handle_frame(Frame /*frame*/) override {}
+  void handle_frame(Frame frame) override { ++frame_counts[frame.kind]; }
   void handle_bytes_received() override {}
   void handle_bytes_sent() override {}
   void handle_failure(const Error& /*error*/) override {}
+
+  std::map<FrameKind, int> frame_counts;
 
  private:
   TransportContext context_;
@@ -208,6 +213,57 @@ TEST_F(TcpTransportTest, ClientsLeaveConnectionsForServers) {
   clients.pop_back();
   start_client();
   EXPECT_TRUE(wait_until(loop_, [&] { return static_cast<bool>(call_echo()); }));
+}
+
+// The server has descriptors for 12 client connections.
+TEST_F(TcpTransportTest, AuxiliaryConnectionsYieldTheirDescriptorsToOtherClients) {
+  constexpr std::size_t kClientCount = 12;
+  start_server({.handshake_timeout = 1h, .max_descriptor_count = 64});
+  const auto call_on_stream = [this](TcpTransport& client) {
+    const Reply reply(loop_);
+    client.start_call(address_, Channel::kStream, Service::kSet, {}, 1min, reply);
+    return wait_for_reply(reply);
+  };
+  std::vector<std::unique_ptr<TcpTransport>> clients;
+  while (clients.size() < kClientCount) {
+    ASSERT_THAT(call_echo(), IsOk()) << "client_count=" << clients.size();
+    ASSERT_THAT(call_on_stream(*client_), IsOk());
+    clients.push_back(std::move(client_));
+    start_client();
+  }
+  // A client that was declined does not try again.
+  int disconnect_count = 0;
+  run_for(50ms);
+  server_->set_disconnect_handler([&](ConnectionId /*connection_id*/) { ++disconnect_count; });
+  for (int index = 0; index < 3; ++index) EXPECT_THAT(call_on_stream(*clients.back()), IsOk());
+  server_->set_disconnect_handler(nullptr);
+  EXPECT_EQ(disconnect_count, 0);
+  EXPECT_EQ(server_->list_connections().size(), kClientCount);
+}
+
+TEST_F(TcpTransportTest, HeldRequestOfAClientCausesNoKeepalive) {
+  start_server({.keepalive_interval = 1ms});
+  FrameClient client(loop_, authority_.issue_context(Role::kClient), kOptions, address_);
+  ASSERT_TRUE(wait_until(loop_, [&] { return !server_->list_connections().empty(); }));
+  run_for(10ms);
+  client.get_connection().send_frame({FrameKind::kRequest, Service::kNode, 1, {}});
+  ASSERT_TRUE(wait_until_received(1));
+  run_for(10ms);
+  received_[0].responder({});
+  ASSERT_TRUE(wait_until(loop_, [&] { return client.frame_counts[FrameKind::kResponse] == 1; }));
+  EXPECT_EQ(client.frame_counts[FrameKind::kKeepalive], 0);
+}
+
+TEST_F(TcpTransportTest, PathProbeIsAnsweredByAServerButNotByItsHostAlone) {
+  const FileDescriptor socket = *open_listening_socket(*parse_numeric_address({"127.0.0.1", 0}));
+  bool has_host_answered = false;
+  bool has_server_answered = false;
+  const PathProbe host_probe(loop_, *parse_numeric_address({"127.0.0.1", *get_local_port(socket)}), 1min,
+                             1min, [&] { has_host_answered = true; });
+  const PathProbe server_probe(loop_, *parse_numeric_address(*parse_address(address_)), 1min, 1min,
+                               [&] { has_server_answered = true; });
+  EXPECT_TRUE(wait_until(loop_, [&] { return has_server_answered; }));
+  EXPECT_FALSE(has_host_answered);
 }
 
 TEST(PendingConnectionsTest, EvictsTheOldestConnectionOfTheHostWithTheMost) {

@@ -23,9 +23,12 @@ class TcpTransportTest : public ::testing::Test {
     Responder responder;
   };
 
-  // Long enough that a slow machine triggers no timeout that a test does not set itself.
-  static constexpr TcpTransportOptions kOptions{
-      .silence_timeout = 1min, .connect_timeout = 1min, .handshake_timeout = 1min};
+  // Long enough that a slow machine triggers no timeout that a test does not set itself. Each channel has its
+  // own connection from the first call.
+  static constexpr TcpTransportOptions kOptions{.silence_timeout = 1min,
+                                                .shared_content_call_count = 0,
+                                                .connect_timeout = 1min,
+                                                .handshake_timeout = 1min};
 
   TcpTransportTest() {
     start_server();
