@@ -40,6 +40,8 @@ class RemovalVisitor final : public DirectoryVisitor {
   Task<Status> visit_file(const DirectoryEntry& entry) override {
     if (const Status status = co_await directory_.check_ancestry(); !status)
       co_return ignore_missing_entry(status);
+    const LatencyLimiter::Permit permit = co_await directory_.acquire_set_permit(entry.inode_id);
+    if (progress_.is_stopping) co_return {};
     co_return count_removal(co_await directory_.remove_entry(entry), progress_.file_count);
   }
 
@@ -67,6 +69,8 @@ class RemovalVisitor final : public DirectoryVisitor {
       if (const Status status = co_await directory_.check_ancestry(); !status)
         co_return ignore_missing_entry(status);
     }
+    const LatencyLimiter::Permit permit = co_await directory_.acquire_set_permit(directory_.get_id());
+    if (progress_.is_stopping) co_return {};
     co_return count_removal(co_await directory_.remove_own_entry(), progress_.directory_count);
   }
 
