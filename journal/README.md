@@ -6,7 +6,7 @@ Each `bug-*.md` is the cause and the fix of one bug. [`specifications/`](specifi
 | Topic | Start with |
 |---|---|
 | Placement and names | [placement](placement.md), [wide-directories](wide-directories.md), [busy-directory-times](busy-directory-times.md), [rename](rename.md), [listings](listings.md), [rebalance](rebalance.md) |
-| Replication and storage | [raft](raft.md), [commit](commit.md), [group-commit](group-commit.md), [profile-guided-optimization](profile-guided-optimization.md), [storage](storage.md), [rejoin](rejoin.md), [record-checksums](record-checksums.md), [incomplete-scans](incomplete-scans.md) |
+| Replication and storage | [raft](raft.md), [commit](commit.md), [group-commit](group-commit.md), [profile-guided-optimization](profile-guided-optimization.md), [storage](storage.md), [index-compaction](index-compaction.md), [key-filter](key-filter.md), [rejoin](rejoin.md), [record-checksums](record-checksums.md), [incomplete-scans](incomplete-scans.md) |
 | Recovery | [recovery-job](recovery-job.md), [uncertain-elections](uncertain-elections.md), [space-admission](space-admission.md) |
 | Leases | [logged-lease-holders](logged-lease-holders.md), [short-leases](short-leases.md), [lease-proxies](lease-proxies.md), [overload-feedback](overload-feedback.md), [late-servers](late-servers.md) |
 | The mount | [kernel-path-walks](kernel-path-walks.md), [kernel-size](kernel-size.md), [page-permits](page-permits.md), [fuseblk](fuseblk.md), [caller-inspection](caller-inspection.md), [directory-moves](directory-moves.md), [directory-pruning](directory-pruning.md) |
