@@ -21,7 +21,7 @@ Two-minute trials of the first two gave 2.4 and 7.3 KiB at 10 million files, wit
 ## One set, three variants, 50 minutes
 
 `scripts/measure-large-set.sh` with one variant on each member, `memory = "512MiB"`, and ext4 on loop devices. One run, on 32 cores with a load average of 50 to 260, so trust the bytes more than the times.
-The fill was stopped at 7.8 million files, and the steady phase ended at 8.4 million. No read gave a wrong answer. Index bytes are from RocksDB's flush and compaction events.
+The fill was stopped at 7.8 million files, and the steady phase ended at 8.4 million. No read gave a wrong answer, and a final `fsck` found three equal replicas in 217 s. Index bytes are from RocksDB's flush and compaction events.
 
 | For one file | 0.5.0 | Tiered | Split | Split, with density |
 |---|--:|--:|--:|--:|
