@@ -62,10 +62,10 @@ int shoal_publish(shoal_client* client, const char* path, const void* content, s
 
 /* Regular files. */
 
-/* A flag of shoal_open. Writes at the end of the file are visible when they return, but durable only after
- * shoal_fsync or shoal_close. Once one is lost, those calls and all writes of the file's open handles fail.
- * So do shoal_rename and shoal_link of the file, until a shoal_fsync has reported the loss or the file is
- * truncated to 0 bytes. O_SYNC and O_DSYNC cancel the flag. */
+/* A flag of shoal_open. Bursts of writes at the end of the file are visible when they return, but durable
+ * only after shoal_fsync or shoal_close. Once one is lost, those calls and all writes of the file's open
+ * handles fail. A file that may lack such writes is incomplete: reads give -EIO until it is emptied, or its
+ * owner removes the extended attribute "system.shoal.incomplete". O_SYNC and O_DSYNC cancel the flag. */
 #define SHOAL_O_WRITE_BEHIND 0x40000000
 
 /* flags is O_RDONLY, O_WRONLY or O_RDWR, with any of O_CREAT, O_EXCL, O_TRUNC, O_NOFOLLOW, O_SYNC, O_DSYNC,

@@ -9,7 +9,7 @@ A client answers from a cache only under a lease. The log names the holders, so 
 | Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [busy or has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use within 2 s | 0.58 s | Recalls it first |
 | Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | 0.58 s | Recalls it first |
 | [Watch](page-cache.md#watches) | An open file's pages and size in the kernel | At `open` | 2.4 s | Returns once the holder has applied it |
-| Write | Buffered writes of a file's only watcher | With a create or write | The watch's | Recalls it first, as does a read, `stat` or `open` |
+| Write | Buffered writes of a file's only watcher | With the write that opens a tail. The commit that closes the tail ends it | The watch's | Recalls it first, as does a read, `stat` or `open` |
 
 [Short leases](#short-leases) are not logged, and end before another member can lead. Popular records are leased through [proxies](#lease-proxies).
 
@@ -25,7 +25,7 @@ A mount's kernel caches [directory names](#names-and-attributes-in-the-kernel) a
 | Event | Cost |
 |---|---|
 | A holder dies or is cut off | A conflicting call waits at most 1.2 terms. The holder stops answering from its cache before that |
-| The holder of a write lease is silent | A conflicting call waits until it has been silent for 12 s, and for at least 4.8 s from the first recall of any of its leases. The lease is then revoked, and the holder's buffered writes fail with `EIO`. The silence is logged, so a new leader waits only for the rest, and at least 1.2 terms. Without a conflict the lease lasts 5 minutes |
+| The holder of a write lease is silent | The leader recalls the lease once its watch has expired, also without a conflict. It revokes it when the holder has been silent for 12 s, and for at least 4.8 s of the recall. The tail is then abandoned, and the file is incomplete until the holder saves its writes. The silence is logged, so a new leader waits only for the rest, and at least 1.2 terms |
 | It renews the lease, but cannot save its writes | It answers each recall with the owners of its buffered chunks that it cannot reach. The lease is revoked once another such set has answered the leader for 12 s without a long queue. That time is logged too. Otherwise the call waits |
 | Planned stop, [handover](replication.md#handover-and-placement) or slot handoff | A change recalls the holders that the log names. It waits 1.2 terms from the takeover only for one that does not answer, or has ended within the last 15 s |
 | Failover | The same. A write or truncation also waits until 0.96 s after the election, because a watch is unlogged for its first 0.2 s. That excludes a file created since, and one that a mount has created or written and still has open |

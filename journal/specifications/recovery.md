@@ -55,6 +55,7 @@ A scrub names the files, or for history the projects, of the first 10,000 damage
 | `unreserved_chunk` | Each chunk lies in a range that its inode has reserved |
 | `inconsistent_content` | No chunk has a later data epoch than its inode |
 | `suspect_content` | No file is [marked as suspect](../../docs/recovery.md#suspect-files) |
+| `incomplete_file` | Lists each [incomplete file](../../docs/caching.md#incomplete-files). It does not count as a fault |
 | `suspect_project` | No project's home may have lost a change of its limits or snapshots |
 | `history` | The [versions](../../docs/snapshots.md#faults) that snapshots need are indexed and disjoint, and have their blobs |
 | `missing_orphan_record` | An inode without links has the record that leads to its removal |

@@ -54,6 +54,8 @@ extern "C" int shoal_open(shoal_client* client, const char* path, int flags, mod
     }
     return client->run_path_task([&](Volume& volume) -> Task<Status> {
       SHOAL_CO_ASSIGN(const Attributes inode, co_await volume.prepare_open(path, flags, mode));
+      if ((flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY)
+        SHOAL_CO_TRY(map_missing_inode(co_await volume.get_client().check_complete(inode.inode_id)));
       std::unique_ptr<OpenFile> handle;
       if (uses_write_behind(flags)) {
         client->may_buffer_writes = true;
@@ -171,19 +173,16 @@ extern "C" int shoal_fsync(shoal_file* file) {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       const Status synced = co_await file->file->sync_writes();
-      // `synced` has the losses since the open. Any earlier one is reported once, unless the file was
-      // emptied.
-      bool is_complete = false;
-      if (synced) {
-        const Status publication = co_await volume.get_client().confirm_publication(file->inode.inode_id);
-        is_complete = static_cast<bool>(publication);
-      }
+      // `synced` has the losses since the open. Any earlier one is reported once, unless the file was emptied
+      // or accepted.
+      Status completeness;
+      if (synced) completeness = co_await volume.get_client().check_complete(file->inode.inode_id);
       WritebackErrors& errors = volume.get_client().get_writeback_errors();
       WritebackErrors::Cursor cursor;
       const Status unreported = errors.take_error(file->inode.inode_id, cursor);
       errors.remove_reported_error(file->inode.inode_id);
       SHOAL_CO_TRY(synced);
-      if (!is_complete) SHOAL_CO_TRY(unreported);
+      if (!completeness) SHOAL_CO_TRY(unreported);
       const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
       co_return co_await locks->confirm_locks();
     });

@@ -27,6 +27,7 @@ Attributes to_attributes(const pb::Attributes& attributes) {
   result.write_time = get_write_time(attributes);
   result.has_open_writes = attributes.stripes().has_open_writes();
   result.has_writable_pages = attributes.has_writable_pages();
+  result.is_incomplete = attributes.open_tail().is_abandoned();
   if (attributes.directory().has_subdirectory_count())
     result.subdirectory_count = attributes.directory().subdirectory_count();
   result.is_wide = attributes.directory().spread() == pb::SPREAD_WIDE;

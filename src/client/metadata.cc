@@ -83,11 +83,11 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
   const std::shared_ptr<WriteQueue> queue = get_write_queue(inode_id);
   if (queue->has_writes()) {
     if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
-    const std::optional<pb::Attributes> saved =
-        co_await queue->try_save_with_changes(encode_changes(inode_id, changes));
+    SHOAL_CO_ASSIGN(const std::optional<pb::Attributes> saved,
+                    co_await queue->try_save_with_changes(encode_changes(inode_id, changes)));
     if (saved) co_return session_->import_attributes(*saved);
   }
-  const WriteQueue::Exclusion exclusion = co_await queue->exclude_writes();
+  SHOAL_CO_ASSIGN(const WriteQueue::Exclusion exclusion, co_await queue->exclude_writes());
   if (changes.access_time) co_await session_->access_times.cancel_update(inode_id);
   const std::shared_ptr<LockGrant> grant = changes.size ? find_lock_grant(*session_, inode_id) : nullptr;
   const auto start = [&] { return send_changes(*session_, inode_id, changes, grant); };
@@ -102,6 +102,7 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
     while (true) {
       Result<Attributes> attributes = co_await start();
       if (attributes && *changes.size == 0) session_->writeback_errors.record_emptied_file(inode_id);
+      if (attributes) queue->record_truncation(*changes.size);
       if (attributes) co_return attributes;
       // The request has waited behind another client's append. With checked_uid, the caller repeats it.
       if (attributes.code() == ErrorCode::kConflict && !changes.checked_uid) continue;
@@ -137,7 +138,7 @@ Task<Result<std::vector<std::pair<std::string, std::string>>>> Client::get_exten
 
 Task<Status> Client::set_extended_attribute(InodeId inode_id, std::string name,
                                             std::optional<std::string> value, ExtendedAttributeMode mode) {
-  co_await drain_buffered_writes(*session_, inode_id);
+  SHOAL_CO_TRY(co_await drain_buffered_writes(*session_, inode_id));
   pb::SetRequest request;
   pb::SetExtendedAttribute& update = *request.mutable_set_extended_attribute();
   update.set_inode_id(inode_id);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/data/incomplete_files.h"
 #include "posix/acl.h"
 #include "posix/permissions.h"
 
@@ -49,15 +50,35 @@ Result<AttributeChanges> make_acl_change(const Caller& caller, const Attributes&
   return changes;
 }
 
+Result<std::string> describe_incomplete_file(const Attributes& inode) {
+  if (!inode.is_incomplete) return ErrorCode::kNoAttribute;
+  return fmt::format("saved_bytes={}", inode.size);
+}
+
+Task<Status> accept_incomplete_file(Client& client, const Caller& caller, InodeId inode_id) {
+  while (true) {
+    SHOAL_CO_ASSIGN(const Attributes inode, co_await client.get_attributes(inode_id));
+    SHOAL_CO_TRY(describe_incomplete_file(inode));
+    if (!discard_kernel_checks(caller).is_owner_or_root(inode)) co_return ErrorCode::kNotPermitted;
+    const Status status = co_await client.accept_incomplete_file(inode_id, inode.uid);
+    if (status.code() != ErrorCode::kConflict) co_return status;
+  }
+}
+
 }  // namespace
 
 Status check_attribute_name(std::string_view name) {
-  if (!name.starts_with(kUserPrefix) && !is_acl_name(name)) return ErrorCode::kUnsupported;
+  if (!name.starts_with(kUserPrefix) && !is_acl_name(name) && name != kIncompleteAttributeName)
+    return ErrorCode::kUnsupported;
   return name == kUserPrefix ? Status(ErrorCode::kInvalidArgument) : Status();
 }
 
 Task<Result<std::string>> get_extended_attribute(Client& client, const Caller& caller, InodeId inode_id,
                                                  std::string name) {
+  if (name == kIncompleteAttributeName) {
+    SHOAL_CO_ASSIGN(const Attributes inode, co_await client.get_attributes(inode_id));
+    co_return describe_incomplete_file(inode);
+  }
   if (is_acl_name(name) || caller.check_scope != CheckScope::kNoInodes) {
     SHOAL_CO_ASSIGN(const Attributes inode, co_await client.get_permissions(inode_id));
     if (is_acl_name(name)) co_return get_acl_value(inode, name);
@@ -70,6 +91,7 @@ Task<Result<std::string>> get_extended_attribute(Client& client, const Caller& c
 Result<std::string> get_extended_attribute(const Caller& caller, const Attributes& inode,
                                            const AttributeList& attributes, std::string_view name) {
   if (is_acl_name(name)) return get_acl_value(inode, name);
+  if (name == kIncompleteAttributeName) return describe_incomplete_file(inode);
   SHOAL_TRY(check_access(caller, inode, R_OK));
   return get_user_value(attributes, name);
 }
@@ -95,6 +117,10 @@ std::string list_extended_attributes(const Attributes& inode, const AttributeLis
 Task<Status> set_extended_attribute(Client& client, const Caller& caller, ChangedInode inode,
                                     std::string name, std::optional<std::string> value, int flags) {
   if (caller.is_read_only) co_return ErrorCode::kReadOnly;
+  if (name == kIncompleteAttributeName) {
+    if (value) co_return ErrorCode::kNotPermitted;
+    co_return co_await accept_incomplete_file(client, caller, inode.inode_id);
+  }
   if (!inode.permissions && (is_acl_name(name) || caller.check_scope != CheckScope::kNoInodes)) {
     SHOAL_CO_ASSIGN(inode.permissions, co_await client.get_permissions(inode.inode_id));
   }

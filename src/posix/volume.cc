@@ -156,7 +156,7 @@ Task<Status> Volume::rename_entry(std::string_view old_path, std::string_view ne
     // A file does not know its parents, so any buffered file can be below a renamed directory.
     const Result<Resolved> moved = co_await client_.resolve(source.get_location());
     if (moved ? S_ISDIR(moved->attributes.mode) : moved.code() != ErrorCode::kNotFound)
-      co_await client_.drain_writes();
+      SHOAL_CO_TRY(co_await client_.drain_writes());
   }
   const Name old_name = source.get_name();
   const Name new_name = destination.get_name();

@@ -209,6 +209,21 @@ bool reports_lost_write(const Call& call, const Call& fault, const CallList& cal
   return has_unsynced_write;
 }
 
+// The writer was lost between a write and its sync, and so may have left its open tail.
+bool uses_incomplete_file(const Call& call, const Call& fault, const CallList& calls) {
+  if (call.error_number != EIO || precedes(call, fault) ||
+      (fault.object != kClientKilled && !can_expire_grants(fault)))
+    return false;
+  bool has_unsynced_write = false;
+  for (const Call* other : calls) {
+    if (other->client != fault.client || other->object != call.object || precedes(fault, *other)) continue;
+    if (other->operation == "write") has_unsynced_write = true;
+    if ((other->operation == "fsync" || other->operation == "close") && precedes(*other, fault))
+      has_unsynced_write = false;
+  }
+  return has_unsynced_write;
+}
+
 void check_errors(const CallList& calls, const CallList& faults, Violations& violations) {
   for (const Call* call : calls) {
     if (call->error_number == 0 || is_lost_claim(*call)) continue;
@@ -216,7 +231,8 @@ void check_errors(const CallList& calls, const CallList& faults, Violations& vio
           return is_error_allowed(*call, fault) || is_expired_open_file(*call, fault, calls) ||
                  uses_mapping_of_killed_mount(*call, fault) || reports_fenced_store(*call, fault, calls) ||
                  uses_mapping_with_lost_stores(*call, fault, calls) ||
-                 reports_loss_in_same_file(*call, fault, calls) || reports_lost_write(*call, fault, calls);
+                 reports_loss_in_same_file(*call, fault, calls) || reports_lost_write(*call, fault, calls) ||
+                 uses_incomplete_file(*call, fault, calls);
         }))
       continue;
     violations.push_back({"application-error", fmt::format("errno={}", call->error_number), {call}});

@@ -255,30 +255,30 @@ class ResizingObject : public FileObject {
 
 class AppendObject : public ResizingObject {
  public:
-  AppendObject(std::string directory, std::size_t writes_per_sync)
-      : ResizingObject(std::move(directory), kItemCount, kItemCount * kItemSize),
-        writes_per_sync_(writes_per_sync) {}
+  AppendObject(std::string directory, std::size_t writes_per_sync, std::size_t item_size = 100)
+      : ResizingObject(std::move(directory), kItemCount, kItemCount * item_size),
+        writes_per_sync_(writes_per_sync),
+        item_size_(item_size) {}
 
  private:
   static constexpr Version kItemCount = 300;
-  static constexpr std::size_t kItemSize = 100;
 
   Status change_file(const RecordingClient& client, Version version) override {
-    // An append obtains no write lease.
-    const bool needs_write_lease = client.buffers_writes() && writes_per_sync_ > 1;
     return write_file(client,
                       {.path = get_path(),
-                       .open_flags = needs_write_lease ? O_WRONLY : O_WRONLY | O_APPEND,
+                       .open_flags = writes_per_sync_ > 1 ? O_WRONLY : O_WRONLY | O_APPEND,
                        .offset = get_size(version - 1),
                        .writes_per_sync = writes_per_sync_},
                       version, get_content(version).substr(get_size(version - 1)));
   }
-  [[nodiscard]] std::size_t get_size(Version version) const override { return version * kItemSize; }
+  // The file starts empty, so that a default mount buffers the first descriptor's blocks.
+  [[nodiscard]] std::size_t get_size(Version version) const override { return (version - 1) * item_size_; }
   [[nodiscard]] std::string get_content(Version version) const override {
     return generate_content(1, get_size(version));
   }
 
   std::size_t writes_per_sync_;
+  std::size_t item_size_;
 };
 
 // Version 3N + 1 writes the whole file, 3N + 2 shrinks it, and 3N + 3 extends it with zeros.
@@ -558,8 +558,8 @@ ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std
   return std::make_unique<OverwriteObject>(std::move(directory), size, writes_per_sync);
 }
 
-ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync) {
-  return std::make_unique<AppendObject>(std::move(directory), writes_per_sync);
+ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync, std::size_t item_size) {
+  return std::make_unique<AppendObject>(std::move(directory), writes_per_sync, item_size);
 }
 
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit) {

@@ -219,6 +219,8 @@ class RunnerPlan {
     add_buffered_runners("overwrite-buffered",
                          [](auto directory) { return make_overwrite_object(directory, 3000, 40); });
     add_buffered_runners("append-buffered", [](auto directory) { return make_append_object(directory, 40); });
+    add_buffered_runners("append-burst",
+                         [](auto directory) { return make_append_object(directory, 150, 4 * kKiB); });
     add_cached_runners("truncate", [](auto directory) { return make_truncate_object(directory, 1); });
     add_cached_runners("permissions", make_permissions_object);
     // Client 0 is a library client, if there is one.

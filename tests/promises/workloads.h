@@ -32,7 +32,8 @@ ObjectPointer make_contended_overwrite_object(std::string directory, const Clien
 ObjectPointer make_rewrite_object(std::string directory);
 ObjectPointer make_hole_object(std::string directory, std::size_t size);
 ObjectPointer make_overwrite_object(std::string directory, std::size_t size, std::size_t writes_per_sync = 1);
-ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1);
+ObjectPointer make_append_object(std::string directory, std::size_t writes_per_sync = 1,
+                                 std::size_t item_size = 100);
 // Writes, shrinks and extends in turn. Sizes are up to 4,000 times `size_unit`.
 ObjectPointer make_truncate_object(std::string directory, std::size_t size_unit);
 // Observers read these through descriptors that they hold for seconds.

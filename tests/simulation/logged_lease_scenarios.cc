@@ -13,18 +13,18 @@ namespace {
 // Less than the wait for unknown watchers, on any clock.
 constexpr Duration kMaxUndelayedDuration = 600ms;
 
-// An open file, of which a client caches the size and buffers the first bytes.
-class BufferedFile final : public FileCache, public std::enable_shared_from_this<BufferedFile> {
+// An open file, of which a client caches the size.
+class WatchedFile final : public FileCache, public std::enable_shared_from_this<WatchedFile> {
  public:
-  BufferedFile(Client& client, InodeId inode_id)
+  WatchedFile(Client& client, InodeId inode_id)
       : client_(client), inode_id_(inode_id), file_(client.open_file(inode_id)) {}
 
-  static BufferedFile& open_file(Simulation& simulation, const ClientConnection& connection,
-                                 InodeId inode_id) {
-    const auto file = std::make_shared<BufferedFile>(connection.client, inode_id);
+  static WatchedFile& open_file(Simulation& simulation, const ClientConnection& connection,
+                                InodeId inode_id) {
+    const auto file = std::make_shared<WatchedFile>(connection.client, inode_id);
     expect_value(simulation.run_task(connection.client.get_watches().start_watch(inode_id, file, {})),
                  "watch");
-    return *connection.machine.get_process().emplace<std::shared_ptr<BufferedFile>>(file);
+    return *connection.machine.get_process().emplace<std::shared_ptr<WatchedFile>>(file);
   }
   void close_file() {
     client_.get_watches().stop_watch(inode_id_);
@@ -32,12 +32,6 @@ class BufferedFile final : public FileCache, public std::enable_shared_from_this
   }
 
   Task<Status> write_content(std::string content) { return file_->write(0, Bytes(std::move(content))); }
-  [[nodiscard]] bool may_buffer_writes() const { return client_.get_watches().may_buffer_writes(inode_id_); }
-  void buffer_content(std::string content) {
-    expect_true(may_buffer_writes(), "the only watcher has no write lease");
-    buffer_ = std::move(content);
-  }
-  [[nodiscard]] const Status& get_drain_status() const { return drain_status_; }
   [[nodiscard]] bool is_valid() const { return client_.get_router().get_loop().now() < expiry_time_; }
   void expect_size(std::uint64_t size) const {
     expect_true(!is_valid() || attributes_.size == size,
@@ -52,12 +46,6 @@ class BufferedFile final : public FileCache, public std::enable_shared_from_this
   void add_content(std::uint64_t /*version*/, Bytes /*content*/) override {}
   void extend_watch(MonotonicTime expiry_time) override { expiry_time_ = expiry_time + kSizeGracePeriod; }
   Task<> remove_pages(PageRanges /*pages*/) override { co_return; }
-  [[nodiscard]] bool has_buffered_writes() const override { return !buffer_.empty(); }
-  Task<> drain_writes() override {
-    if (buffer_.empty()) co_return;
-    drain_status_ = co_await write_content(buffer_);
-    buffer_.clear();
-  }
 
  private:
   Client& client_;
@@ -65,8 +53,6 @@ class BufferedFile final : public FileCache, public std::enable_shared_from_this
   std::unique_ptr<OpenFile> file_;
   Attributes attributes_;
   MonotonicTime expiry_time_;
-  std::string buffer_;
-  Status drain_status_;
 };
 
 class LeaseTestBed : public TestBed {
@@ -77,13 +63,13 @@ class LeaseTestBed : public TestBed {
   }
 
   auto run_call(auto call) { return expect_value(get_simulation().run_task(std::move(call)), "a call"); }
-  BufferedFile& create_held_file() {
+  WatchedFile& create_held_file() {
     inode_id = run_call(holder.client.create(location, {})).inode_id;
-    return BufferedFile::open_file(get_simulation(), holder, inode_id);
+    return WatchedFile::open_file(get_simulation(), holder, inode_id);
   }
-  BufferedFile& open_existing_file() {
+  WatchedFile& open_existing_file() {
     inode_id = create_unrecorded_file();
-    return BufferedFile::open_file(get_simulation(), holder, inode_id);
+    return WatchedFile::open_file(get_simulation(), holder, inode_id);
   }
   void write_content(std::string content) {
     run_call(get_client().open_file(inode_id)->write(0, Bytes(std::move(content))));
@@ -107,14 +93,13 @@ class LeaseTestBed : public TestBed {
 
 void run_requests_of_publish(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
-  test_bed.holder.client.get_watches().enable_write_leases();
   const SetTraffic traffic(simulation, [](const SetPacket& packet) {
     expect_true(!packet.request.has_renew_leases() && !packet.request.has_read_chunk() &&
                     !packet.request.has_acknowledge_recall(),
                 "a publish caused {}", packet.request.ShortDebugString());
     return 0s;
   });
-  BufferedFile& file = test_bed.create_held_file();
+  WatchedFile& file = test_bed.create_held_file();
   test_bed.run_call(file.write_content("content"));
   file.close_file();
   test_bed.run_call(
@@ -127,8 +112,8 @@ void run_requests_of_publish(Simulation& simulation) {
 void run_renewals_of_many_watches(Simulation& simulation) {
   constexpr int kPeriodCount = 20;
   LeaseTestBed test_bed(simulation);
-  std::vector<BufferedFile*> files(100);
-  for (BufferedFile*& file : files) file = &test_bed.open_existing_file();
+  std::vector<WatchedFile*> files(100);
+  for (WatchedFile*& file : files) file = &test_bed.open_existing_file();
   simulation.run_for(3s);
   int request_count = 0;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
@@ -139,18 +124,18 @@ void run_renewals_of_many_watches(Simulation& simulation) {
   simulation.run_for(kPeriodCount * kLeaseRenewalPeriod);
   expect_true(request_count <= kPeriodCount * 5 / 4, "{} periods had {} renewals", kPeriodCount,
               request_count);
-  expect_true(std::ranges::all_of(files, &BufferedFile::is_valid), "a watch has expired");
+  expect_true(std::ranges::all_of(files, &WatchedFile::is_valid), "a watch has expired");
 }
 
 // A successor waits only for a watcher that its log names, and that does not answer.
 void run_writer_across_takeover(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
-  BufferedFile& file =
+  WatchedFile& file =
       simulation.get_random().generate_bool() ? test_bed.create_held_file() : test_bed.open_existing_file();
   simulation.run_for(2s);
   test_bed.run_call(file.write_content("1"));
   const ClientConnection watcher = test_bed.connect_client("watcher");
-  const BufferedFile& watched_file = BufferedFile::open_file(simulation, watcher, test_bed.inode_id);
+  const WatchedFile& watched_file = WatchedFile::open_file(simulation, watcher, test_bed.inode_id);
   const bool is_cut_off = simulation.get_random().generate_bool();
   if (is_cut_off) {
     simulation.get_network().isolate("watcher");
@@ -172,7 +157,7 @@ void run_writer_across_takeover(Simulation& simulation) {
 void run_unlogged_watch_across_handover(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
   simulation.run_for(5s);
-  const BufferedFile& file = test_bed.open_existing_file();
+  const WatchedFile& file = test_bed.open_existing_file();
   Cluster& cluster = test_bed.get_cluster();
   Node& leader = *cluster.find_leader(1);
   Cluster::stop_node(leader, [] {});
@@ -185,7 +170,7 @@ void run_unlogged_watch_across_handover(Simulation& simulation) {
 // The write comes when the successor has forgotten the watches that were not requested again.
 void run_write_long_after_takeover(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
-  const BufferedFile& file = test_bed.open_existing_file();
+  const WatchedFile& file = test_bed.open_existing_file();
   simulation.run_for(3s);
   move_file_authority(test_bed, test_bed.inode_id);
   simulation.run_for(4 * kLongWatchTerm);
@@ -198,7 +183,7 @@ void run_write_long_after_takeover(Simulation& simulation) {
 void run_renewal_at_former_owner(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
   Cluster& cluster = test_bed.get_cluster();
-  const BufferedFile& file = test_bed.open_existing_file();
+  const WatchedFile& file = test_bed.open_existing_file();
   simulation.run_for(simulation.get_random().generate_duration(3s, 4s));
   bool is_handed_off = false;
   // The source is not removed before the destination's reply arrives.
@@ -230,7 +215,7 @@ void run_release_after_next_watch(Simulation& simulation) {
   test_bed.create_held_file().close_file();
   gate.expect_packet();
   gate.open();
-  const BufferedFile& file = BufferedFile::open_file(simulation, test_bed.holder, test_bed.inode_id);
+  const WatchedFile& file = WatchedFile::open_file(simulation, test_bed.holder, test_bed.inode_id);
   simulation.run_for(kLeaseRenewalPeriod);
   gate.release();
   simulation.run_for(kLeaseRenewalPeriod);
@@ -242,7 +227,7 @@ void run_release_after_next_watch(Simulation& simulation) {
 // The second reader's lease needs its own log entry, although the file is marked already.
 void run_second_reader_across_takeover(Simulation& simulation) {
   LeaseTestBed test_bed(simulation);
-  BufferedFile& file = test_bed.create_held_file();
+  WatchedFile& file = test_bed.create_held_file();
   const auto acquire_lease = [&](const std::string& name) {
     const ClientConnection reader = test_bed.connect_client(name);
     for (int count = 0;
@@ -263,61 +248,6 @@ void run_second_reader_across_takeover(Simulation& simulation) {
               "a reader saw an outdated size");
 }
 
-void run_write_lease_recall(Simulation& simulation) {
-  LeaseTestBed test_bed(simulation);
-  Client& client = test_bed.get_client();
-  test_bed.holder.client.get_watches().enable_write_leases();
-  BufferedFile& file = test_bed.create_held_file();
-  const InodeId inode_id = test_bed.inode_id;
-  const std::vector<std::function<std::uint64_t()>> size_reads{
-      [&] { return test_bed.read_content().size(); },
-      [&] { return test_bed.run_call(client.get_attributes(inode_id)).size; },
-      [&] { return test_bed.run_call(client.lookup(test_bed.location)).size; },
-      [&] { return test_bed.run_call(client.set_attributes(inode_id, {.permissions = 0600})).size; },
-      [&] { return test_bed.run_call(client.open_file(inode_id)->append(Bytes("+"))); }};
-  std::string content;
-  for (const auto& read_size : size_reads) {
-    file.buffer_content(content += "xx");
-    if (&read_size == &size_reads.front()) move_file_authority(test_bed, inode_id);
-    expect_true(read_size() == content.size(), "another client missed a buffered write");
-    expect_true(!file.may_buffer_writes(), "the holder kept a recalled write lease");
-    simulation.run_for(3s);
-    test_bed.run_call(file.write_content(content));
-  }
-  file.buffer_content(content += "xx");
-  BufferedFile::open_file(simulation, test_bed.connect_client("watcher"), inode_id)
-      .expect_size(content.size());
-  simulation.run_for(3s);
-  test_bed.run_call(file.write_content(content));
-  expect_true(!file.may_buffer_writes(), "one of two watchers got a write lease");
-}
-
-void run_write_lease_revocation(Simulation& simulation) {
-  LeaseTestBed test_bed(simulation);
-  test_bed.holder.client.get_watches().enable_write_leases();
-  BufferedFile& file = test_bed.create_held_file();
-  file.buffer_content("kept");
-  simulation.get_network().isolate("holder");
-  simulation.run_for(3 * kWriteLeaseTimeout);
-  simulation.get_network().heal();
-  simulation.run_for(40s);
-  expect_true(test_bed.read_content() == "kept", "a write lease was revoked without a conflict");
-
-  test_bed.run_call(file.write_content("kept"));
-  file.buffer_content("lost");
-  simulation.get_network().isolate("holder");
-  const Duration start_time = simulation.now();
-  move_file_authority(test_bed, test_bed.inode_id);
-  test_bed.write_content("next");
-  const Duration delay = simulation.now() - start_time;
-  expect_true(delay >= kWriteLeaseTimeout * 3 / 4, "the write lease was revoked after {} ms", delay / 1ms);
-  simulation.get_network().heal();
-  expect_true(simulation.run_until([&] { return !file.has_buffered_writes(); }, 1min),
-              "the holder did not drain");
-  expect_true(test_bed.read_content() == "next", "a revoked holder replaced a later write");
-  expect_code(file.get_drain_status(), ErrorCode::kIo, "the drain");
-}
-
 // The holder has open files on the two sets that are not its proxy.
 class HeartbeatTestBed : public TestBed {
  public:
@@ -328,13 +258,13 @@ class HeartbeatTestBed : public TestBed {
       locations.push_back(find_name_on_set(directory_id, (proxy_id + index % 2) % 3 + 1));
       inode_ids.push_back(
           expect_value(simulation.run_task(get_client().create(locations.back(), {})), "create").inode_id);
-      files.push_back(&BufferedFile::open_file(simulation, holder, inode_ids.back()));
+      files.push_back(&WatchedFile::open_file(simulation, holder, inode_ids.back()));
     }
     simulation.run_for(10s);
   }
 
   void expect_valid_watches(Duration duration) {
-    const auto has_expired_watch = [&] { return !std::ranges::all_of(files, &BufferedFile::is_valid); };
+    const auto has_expired_watch = [&] { return !std::ranges::all_of(files, &WatchedFile::is_valid); };
     expect_true(!get_simulation().run_until(has_expired_watch, duration), "a watch has expired");
   }
   void extend_first_file() {
@@ -349,7 +279,7 @@ class HeartbeatTestBed : public TestBed {
   const SetId first_owner_id = proxy_id % 3 + 1;
   std::vector<Location> locations;
   std::vector<InodeId> inode_ids;
-  std::vector<BufferedFile*> files;
+  std::vector<WatchedFile*> files;
 };
 
 void run_heartbeat_of_open_files(Simulation& simulation) {
@@ -402,20 +332,20 @@ void run_heartbeat_of_cut_off_holder(Simulation& simulation) {
   test_bed.extend_first_file();
 }
 
-const DirectedScenarios kScenarios{{"requests-of-publish", run_requests_of_publish},
-                                   {"heartbeat-of-open-files", run_heartbeat_of_open_files},
-                                   {"heartbeat-without-proxy", run_heartbeat_without_proxy},
-                                   {"heartbeat-without-owner", run_heartbeat_without_owner},
-                                   {"heartbeat-of-cut-off-holder", run_heartbeat_of_cut_off_holder},
-                                   {"renewals-of-many-watches", run_renewals_of_many_watches},
-                                   {"writer-across-takeover", run_writer_across_takeover},
-                                   {"unlogged-watch-across-handover", run_unlogged_watch_across_handover},
-                                   {"write-long-after-takeover", run_write_long_after_takeover},
-                                   {"renewal-at-former-owner", run_renewal_at_former_owner},
-                                   {"release-after-next-watch", run_release_after_next_watch},
-                                   {"second-reader-across-takeover", run_second_reader_across_takeover},
-                                   {"write-lease-recall", run_write_lease_recall},
-                                   {"write-lease-revocation", run_write_lease_revocation}};
+const DirectedScenarios kScenarios{
+    {"requests-of-publish", run_requests_of_publish},
+    {"heartbeat-of-open-files", run_heartbeat_of_open_files},
+    {"heartbeat-without-proxy", run_heartbeat_without_proxy},
+    {"heartbeat-without-owner", run_heartbeat_without_owner},
+    {"heartbeat-of-cut-off-holder", run_heartbeat_of_cut_off_holder},
+    {"renewals-of-many-watches", run_renewals_of_many_watches},
+    {"writer-across-takeover", run_writer_across_takeover},
+    {"unlogged-watch-across-handover", run_unlogged_watch_across_handover},
+    {"write-long-after-takeover", run_write_long_after_takeover},
+    {"renewal-at-former-owner", run_renewal_at_former_owner},
+    {"release-after-next-watch", run_release_after_next_watch},
+    {"second-reader-across-takeover", run_second_reader_across_takeover},
+};
 
 }  // namespace
 }  // namespace shoal::simulation

@@ -103,10 +103,10 @@ void run_buffered_chunk_without_witness(Simulation& simulation) {
   simulation.run_for(5s);
   const auto file = expect_value(simulation.run_task(writer.open_buffered_file(inode_id)), "open");
   const std::uint64_t offset = chunk_index * kChunkSize;
-  // The first write obtains the write lease.
-  expect_value(simulation.run_task(file->write(0, Bytes(std::string("x")))), "write");
-  expect_value(simulation.run_task(file->write(offset - 1, Bytes(std::string("x")))), "write");
-  expect_value(simulation.run_task(file->sync_writes()), "sync_writes");
+  // These open the tail, and survey the free space.
+  for (std::uint64_t distance = 4; distance != 0; --distance)
+    expect_value(simulation.run_task(file->write(offset - distance, Bytes(std::string("x")))), "write");
+  simulation.run_for(300ms);
   TaskScope reader;
   {
     stop_store_and_follower(cluster);

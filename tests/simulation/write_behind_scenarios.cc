@@ -5,57 +5,19 @@
 #include "simulation/file_authority.h"
 #include "simulation/scenario.h"
 #include "simulation/set_traffic.h"
+#include "simulation/tail_test_bed.h"
 
 namespace shoal::simulation {
 namespace {
 
-class WriteBehindTestBed : public TestBed {
- public:
-  WriteBehindTestBed(Simulation& simulation, int set_count)
-      : TestBed(simulation, generate_cluster_options(simulation, set_count, kNeverWideningThreshold),
-                kNoWorkers) {
-    simulation.run_for(5s);
-    file = run_call(writer.client.open_buffered_file(inode_id));
-    write_record(1);  // Obtains the write lease.
-  }
-
-  template <typename T>
-  T run_call(Task<Result<T>> call) {
-    return expect_value(get_simulation().run_task(std::move(call)), "a call");
-  }
-  Status try_write_record(std::size_t length) {
-    const std::string record(length, static_cast<char>('a' + record_ends.size() % 26));
-    SHOAL_TRY(get_simulation().run_task(file->write(expected.size(), Bytes(record))));
-    record_ends.insert((expected += record).size());
-    return {};
-  }
-  void write_record(std::size_t length) { expect_value(try_write_record(length), "write"); }
-  void write_random_records(int count) {
-    for (int index = 0; index < count; ++index) {
-      const bool is_large = get_simulation().get_random().generate_bool();
-      write_record(1 + writer.client.get_router().get_loop().generate_random() % (is_large ? 700'000 : 100));
-    }
-  }
-  std::string read_content(Client& client) {
-    return std::string(run_call(client.open_file(inode_id)->read(0, expected.size() + 1)).view());
-  }
-  void expect_prefix(const std::string& actual) const {
-    expect_true(expected.starts_with(actual) && record_ends.contains(actual.size()),
-                "the file's {} bytes are not a prefix of whole writes", actual.size());
-  }
-
-  const ClientConnection writer = connect_client("writer");
-  const InodeId inode_id = create_unrecorded_file();
-  std::unique_ptr<OpenFile> file;
-  std::string expected;
-  std::set<std::size_t> record_ends;
-};
-
 void run_merged_writes(Simulation& simulation) {
-  WriteBehindTestBed test_bed(simulation, 1);
+  TailTestBed test_bed(simulation, 1);
+  test_bed.buffer_record();
   std::set<std::uint64_t> batch_offsets;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
-    expect_true(!packet.is_request(pb::SetRequest::kWriteInode), "a write was not buffered");
+    expect_true(!packet.is_request(pb::SetRequest::kWriteInode) ||
+                    packet.request.tail_change().action() == pb::TailChange::CLOSE,
+                "a write was not buffered");
     if (packet.is_request(pb::SetRequest::kAppend))
       batch_offsets.insert(packet.request.append().expected_size());
     return 0s;
@@ -67,9 +29,10 @@ void run_merged_writes(Simulation& simulation) {
 }
 
 void run_visible_buffered_writes(Simulation& simulation) {
-  WriteBehindTestBed test_bed(simulation, 2);
+  TailTestBed test_bed(simulation, 2);
   for (int round = 0; round < 6; ++round) {
     test_bed.write_random_records(8);
+    test_bed.buffer_record();
     if (round == 2) move_file_authority(test_bed, test_bed.inode_id);
     Client& reader = simulation.get_random().generate_bool() ? test_bed.get_client() : test_bed.writer.client;
     if (simulation.get_random().generate_bool()) {
@@ -84,30 +47,28 @@ void run_visible_buffered_writes(Simulation& simulation) {
 }
 
 void run_lost_buffered_writes(Simulation& simulation) {
-  WriteBehindTestBed test_bed(simulation, 2);
+  TailTestBed test_bed(simulation, 2);
   test_bed.write_random_records(6);
   test_bed.run_call(test_bed.file->sync_writes());
   const std::size_t synced_size = test_bed.expected.size();
   test_bed.write_random_records(12);
   simulation.run_for(simulation.get_random().generate_duration(0ms, 40ms));
-  test_bed.write_record(10);
+  test_bed.buffer_record();
   simulation.get_network().isolate("writer");
-  const std::string prefix = test_bed.read_content(test_bed.get_client());
-  test_bed.expect_prefix(prefix);
+  test_bed.expect_incomplete(test_bed.get_client());
+  const std::string prefix = test_bed.accept_prefix();
   expect_true(prefix.size() >= synced_size, "a synced write is missing");
   simulation.get_network().heal();
-  const bool is_complete = prefix == test_bed.expected;
   for (int attempt = 0; attempt < 2; ++attempt) {
-    expect_true(static_cast<bool>(simulation.run_task(test_bed.file->sync_writes())) == is_complete,
-                "the result of a sync contradicts is_complete={}", is_complete);
-    expect_true(is_complete || !test_bed.try_write_record(10), "a write succeeded after a loss");
+    expect_code(simulation.run_task(test_bed.file->sync_writes()), ErrorCode::kIo, "a sync after a loss");
+    expect_true(!test_bed.try_write_record(10), "a write succeeded after a loss");
   }
   expect_true(test_bed.read_content(test_bed.get_client()) == prefix, "a lost write took effect later");
 }
 
 // Chunks arrive out of order, and the writer is cut off while its append is pending.
 void run_streamed_writes(Simulation& simulation) {
-  WriteBehindTestBed test_bed(simulation, 2);
+  TailTestBed test_bed(simulation, 2);
   int continuation_count = 0;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> Duration {
     if (packet.is_request(pb::SetRequest::kWriteInode) && continues_append(packet.request.write_inode()))
@@ -129,8 +90,7 @@ void run_streamed_writes(Simulation& simulation) {
   expect_true(continuation_count >= 2, "no publication kept its epoch");
   simulation.run_for(simulation.get_random().generate_duration(0ms, 20ms));
   simulation.get_network().isolate("writer");
-  std::string content = test_bed.read_content(test_bed.get_client());
-  test_bed.expect_prefix(content);
+  std::string content = test_bed.accept_prefix();
   expect_true(content.size() >= synced_size, "a synced write is missing");
   // A write beyond the end must not expose the unpublished chunks.
   content.resize(test_bed.expected.size());
@@ -142,10 +102,11 @@ void run_streamed_writes(Simulation& simulation) {
 }
 
 // The writer loses its watch, and renews that of another file. Then it is silent for longer than
-// kWriteLeaseTimeout. No other client needs the file.
+// kWriteLeaseTimeout, and loses its write lease, but no write.
 void run_uncontended_write_lease(Simulation& simulation) {
-  WriteBehindTestBed test_bed(simulation, 1);
+  TailTestBed test_bed(simulation, 1);
   const InodeId other_id = test_bed.create_unrecorded_file();
+  test_bed.buffer_record();
   bool is_cut_off = true;
   {
     const SetTraffic traffic(simulation, [&](const SetPacket& packet) -> std::optional<Duration> {
@@ -156,7 +117,6 @@ void run_uncontended_write_lease(Simulation& simulation) {
         return std::nullopt;
       return 0s;
     });
-    test_bed.write_record(100);
     simulation.run_for(15s);
     is_cut_off = false;
     const auto other_file = test_bed.run_call(test_bed.writer.client.open_buffered_file(other_id));

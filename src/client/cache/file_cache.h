@@ -41,8 +41,7 @@ class FileCache {
 
   // For a cache that buffers writes while FileWatches::may_buffer_writes is true.
 
-  // True from the buffering of a write until its reply. The session's writes to the file then fail with kIo
-  // if the write lease was revoked.
+  // True while the file may have the session's open tail.
   [[nodiscard]] virtual bool has_buffered_writes() const { return false; }
   // Returns once every buffered write has been saved or has failed.
   virtual Task<> drain_writes() { co_return; }

@@ -82,7 +82,7 @@ Task<Result<pb::SetResponse>> fetch_data_ranges(Session& session, InodeId inode_
 }
 
 Task<Result<std::uint64_t>> Client::seek_file(InodeId inode_id, std::uint64_t offset, SeekTarget target) {
-  co_await drain_buffered_writes(*session_, inode_id);
+  SHOAL_CO_TRY(co_await drain_buffered_writes(*session_, inode_id));
   SHOAL_CO_ASSIGN(const pb::SetResponse response, co_await fetch_data_ranges(*session_, inode_id, offset, 1));
   const auto& ranges = response.data_ranges();
   const pb::Attributes& attributes = response.outcome().attributes();

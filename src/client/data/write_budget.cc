@@ -30,7 +30,7 @@ Task<> WriteBudget::run_survey() {
 
 Task<bool> WriteBudget::confirm_free_space() {
   // A stream finds the next survey finished.
-  if (loop_.now() >= survey_time_ + kMaxReportAge / 2 && survey_task_.empty()) {
+  if (!has_current_survey() && survey_task_.empty()) {
     survey_deadline_ = loop_.now() + kSurveyTimeout;
     survey_task_.spawn(run_survey());
   }

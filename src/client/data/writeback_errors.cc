@@ -2,15 +2,13 @@
 
 namespace shoal {
 
-void WritebackErrors::record_error(InodeId inode_id, const Status& status, std::uint64_t base_version) {
+void WritebackErrors::record_error(InodeId inode_id, const Status& status) {
   errors_[inode_id] = {.status = status, .sequence = ++last_sequence_};
-  std::uint64_t& version = unpublishable_versions_[inode_id];
-  version = std::max(version, base_version);
 }
 
-void WritebackErrors::record_emptied_version(InodeId inode_id, std::uint64_t emptied_at) {
-  const auto version = unpublishable_versions_.find(inode_id);
-  if (version != unpublishable_versions_.end() && emptied_at > version->second) record_emptied_file(inode_id);
+void WritebackErrors::record_lost_stores(InodeId inode_id, const Status& status) {
+  record_error(inode_id, status);
+  unpublishable_ids_.insert(inode_id);
 }
 
 WritebackErrors::Cursor WritebackErrors::get_initial_cursor(InodeId inode_id) const {
@@ -33,12 +31,12 @@ Status WritebackErrors::take_error(InodeId inode_id, Cursor& cursor) {
   cursor = {last_sequence_, last_sequence_};
   if (status) return {};
   errors_[inode_id].is_reported = true;
-  unpublishable_versions_.erase(inode_id);
+  unpublishable_ids_.erase(inode_id);
   return status;
 }
 
 Status WritebackErrors::check_publication(InodeId inode_id) const {
-  if (!unpublishable_versions_.contains(inode_id)) return {};
+  if (!unpublishable_ids_.contains(inode_id)) return {};
   return make_error(ErrorCode::kIo,
                     "inode {} has lost writes, so it needs an fsync or a truncation first: {}", inode_id,
                     errors_.at(inode_id).status.error().to_string());

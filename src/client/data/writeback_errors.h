@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/common/result.h"
 #include "protocol/placement.h"
@@ -20,22 +21,22 @@ class WritebackErrors {
     std::uint64_t close_sequence = 0;
   };
 
-  // The lost writes followed `base_version` of the inode. Without it, no other client's truncation counts.
-  void record_error(InodeId inode_id, const Status& status, std::uint64_t base_version = UINT64_MAX);
+  // For buffered writes, whose open tail keeps readers from the file.
+  void record_error(InodeId inode_id, const Status& status);
+  // The same for stores to a mapping, which have no tail.
+  void record_lost_stores(InodeId inode_id, const Status& status);
   [[nodiscard]] Cursor get_initial_cursor(InodeId inode_id) const;
   // For close, which consumes nothing, because another process may share the handle. It omits the errors from
   // before the open.
   [[nodiscard]] Status find_error(InodeId inode_id, Cursor cursor) const;
   // For fsync.
   Status take_error(InodeId inode_id, Cursor& cursor);
-  // For rename and link, which would publish an incomplete file. Fails with kIo until fsync has reported the
-  // file's error, or record_emptied_file. A shell ignores the result of close.
+  // For rename and link. After record_lost_stores, it fails with kIo until fsync has reported the file's
+  // error, or record_emptied_file.
   [[nodiscard]] Status check_publication(InodeId inode_id) const;
   // For this session's truncation to 0 bytes.
-  void record_emptied_file(InodeId inode_id) { unpublishable_versions_.erase(inode_id); }
-  // For that of any session, which has given the inode the version `emptied_at`.
-  void record_emptied_version(InodeId inode_id, std::uint64_t emptied_at);
-  [[nodiscard]] bool may_refuse_publication() const { return !unpublishable_versions_.empty(); }
+  void record_emptied_file(InodeId inode_id) { unpublishable_ids_.erase(inode_id); }
+  [[nodiscard]] bool may_refuse_publication() const { return !unpublishable_ids_.empty(); }
   // Call it when the file's last handle is removed.
   void remove_reported_error(InodeId inode_id);
   // Returns an error that no fsync has reported.
@@ -51,8 +52,7 @@ class WritebackErrors {
   [[nodiscard]] Status find_error_after(InodeId inode_id, std::uint64_t sequence) const;
 
   absl::flat_hash_map<InodeId, FileError> errors_;
-  // The greatest base_version, by inode id. Each of them has an unreported error.
-  absl::flat_hash_map<InodeId, std::uint64_t> unpublishable_versions_;
+  absl::flat_hash_set<InodeId> unpublishable_ids_;  // Each of them has an unreported error.
   std::uint64_t last_sequence_ = 0;
 };
 

@@ -148,7 +148,7 @@ Task<Result<Attributes>> Client::lookup_path(std::string path) {
 }
 
 Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
-  co_await drain_buffered_writes(*session_, inode_id);
+  SHOAL_CO_TRY(co_await flush_buffered_writes(*session_, inode_id));
   DirectoryTimes& times = session_->directory_times;
   // A change during this call may follow the end of a sole writer's lease.
   const std::optional<pb::Decision> last_change = times.find_last_change(inode_id);

@@ -181,6 +181,9 @@ Task<Result<SnapshotChunk>> SnapshotReader::read_chunk(const SnapshotInode& file
   const InodeId inode_id = file.attributes.inode_id;
   if (file.is_suspect)
     co_return make_error(ErrorCode::kIo, "inode {} may have lost data in a revival", inode_id);
+  if (file.attributes.is_incomplete)
+    co_return make_error(ErrorCode::kIo, "inode {} was incomplete: its writer had not saved all writes",
+                         inode_id);
   SetReply reply;
   if (get_possible_chunks(file).contains(range.index)) {
     pb::SetRequest request = make_request();

@@ -69,7 +69,8 @@ Task<Status> FileSystem::acquire_lock(Request& request, std::uint64_t handle_id,
 
 Task<Status> FileSystem::release_lock(Request& /*request*/, std::uint64_t handle_id, pb::FileLock range) {
   bind_to_handle(range, handle_id);
-  co_await files_.get_handle(handle_id)->inode->cache->drain_writes();
+  SHOAL_CO_TRY(co_await client_.get_write_queue(files_.get_handle(handle_id)->inode->permissions.inode_id)
+                   ->drain_writes());
   co_return co_await files_.get_locks(handle_id).unlock(std::move(range));
 }
 

@@ -1,11 +1,11 @@
 #include "mount/page_cache/chunk_gatherer.h"
 
 #include "base/common/bulk_memory.h"
-#include "client/data/write_budget.h"
 #include "mount/procfs/call_segments.h"
 #include "mount/procfs/caller_memory.h"
 #include "mount/procfs/thread_status.h"
 #include "mount/procfs/write_call_count.h"
+#include "protocol/chunk_range.h"
 
 namespace shoal {
 namespace {
@@ -28,21 +28,6 @@ std::string read_rest_of_call(pid_t thread_id, const SystemCall& call, std::uint
   return content.substr(preceding_content.size(), std::max(read_file_size_limit(thread_id), offset) - offset);
 }
 
-// Returns the end of `call` in the file, if the call starts at `offset` and is small enough to be buffered.
-Task<std::optional<std::uint64_t>> find_bufferable_end(KernelCaller& kernel, SystemCall call, pid_t thread_id,
-                                                       std::uint64_t offset) {
-  const auto end = std::make_shared<std::optional<std::uint64_t>>();
-  const std::function<int()> find = [end, call, thread_id, offset] {
-    const std::vector<CallSegment> segments = list_call_segments(thread_id, call, 0, kMaxFileSize);
-    if (segments.empty() || segments.front().content_offset != offset) return 0;
-    const std::uint64_t call_end = segments.back().content_offset + segments.back().length;
-    if (call_end - offset <= WriteBudget::kMaxLimit) *end = call_end;
-    return 0;
-  };
-  co_await kernel.call_as_application(find);
-  co_return *end;
-}
-
 }  // namespace
 
 // The first and last page of each buffer can be partial, but a request ends at a page's end or a buffer's.
@@ -51,16 +36,11 @@ bool may_fill_request(std::uint64_t length, std::uint64_t buffer_count) {
 }
 
 std::size_t ChunkGatherer::remove_written_prefix(KernelWrite& write) {
-  // Only its call shows the number of buffers.
-  const bool may_be_full = write.content.size() >= kMinSplitRequestLength;
-  write.may_be_partial = may_be_full || write.offset == continuation_offset_;
-  continuation_offset_ = may_be_full ? std::optional(write.arrival.end) : std::nullopt;
   const std::size_t length = std::min(gathered_.content.size(), write.content.size());
   if (length == 0 || write.thread_id != gathered_.thread_id || write.offset != gathered_.offset ||
       !write.content.view().starts_with(gathered_.content.view().substr(0, length)) ||
       read_write_call_count(write.thread_id) != gathered_.write_call_count)
     return 0;
-  write.may_be_partial = true;
   gathered_.offset = write.offset += length;
   gathered_.content = gathered_.content.slice(length, SIZE_MAX);
   write.content = write.content.slice(length, SIZE_MAX);
@@ -85,16 +65,8 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   const bool may_be_full = may_fill_request(request_length, call.is_vectored_write() ? call.arguments[2] : 1);
   const bool may_have_more =
       call.has_single_buffer() ? call.arguments[2] > request_length : call.is_vectored_write();
-  if (call.has_single_buffer()) write.may_be_partial = may_have_more;
-  if (!write.may_be_partial) continuation_offset_.reset();
-  if (!may_have_more) co_return;
-  std::optional<std::uint64_t> call_end;
-  if (write.may_buffer && write.arrival.may_append)
-    call_end = co_await find_bufferable_end(kernel, call, write.thread_id, write.arrival.offset);
-  write.may_be_partial = call_end != write.arrival.end;
-  if (!write.may_be_partial) continuation_offset_.reset();
-  if (call_end ? *call_end <= write.arrival.end : !may_need_gathering(write) || !may_be_full) co_return;
-  const std::uint64_t end = call_end.value_or(get_chunk_start(get_chunk_index(write.arrival.end) + 1));
+  if (!may_have_more || !may_need_gathering(write) || !may_be_full) co_return;
+  const std::uint64_t end = get_chunk_start(get_chunk_index(write.arrival.end) + 1);
 
   const auto rest = std::make_shared<std::string>();
   const std::size_t compared_length = std::min<std::size_t>(write.content.size(), kMinSplitRequestLength);
@@ -110,8 +82,6 @@ Task<> ChunkGatherer::gather_content(KernelCaller& kernel, SystemCall call, Kern
   if (!call_count) co_return;
   gathered_ = {write.thread_id, *call_count, write.arrival.end, Bytes(std::move(*rest))};
   write.content = concatenate({write.content, gathered_.content});
-  write.is_indivisible = call_end.has_value();
-  write.may_be_partial = !write.is_indivisible;
   // A fatal signal can end the call early, so the mount raises the size itself.
   write.arrival.extends_kernel_size = false;
 }

@@ -3,9 +3,6 @@
 //
 // A WRITE that ends inside a chunk also writes its call's remaining bytes of that chunk, which are read from
 // the caller's memory. The call's next WRITEs omit them.
-//
-// A loss must not keep a part of a call that has returned. So a call that may be buffered is gathered to its
-// end, and any other part of a split call is written through.
 #pragma once
 
 #include <optional>
@@ -24,7 +21,7 @@ bool may_fill_request(std::uint64_t length, std::uint64_t buffer_count);
 class ChunkGatherer {
  public:
   // Call it for every WRITE. Removes the prefix that an earlier WRITE of its call has written, and returns
-  // the length of that prefix. Sets may_be_partial, which gather_content clears for a whole call.
+  // the length of that prefix.
   std::size_t remove_written_prefix(KernelWrite& write);
   // False if no later WRITE of its call can be in its last chunk.
   static bool may_need_gathering(const KernelWrite& write);
@@ -43,7 +40,6 @@ class ChunkGatherer {
 
   // A synchronous call holds the inode's lock until its last reply, so only one can be in progress.
   GatheredPart gathered_;
-  std::optional<std::uint64_t> continuation_offset_;  // The end of the last WRITE, if it may have been full.
 };
 
 }  // namespace shoal

@@ -30,8 +30,6 @@ struct KernelWrite {
   bool is_ambiguous = false;      // It may be an append. It fails with kBusy if that would make a difference.
   bool is_in_page_cache = false;  // The kernel has copied the content to its pages.
   bool may_buffer = false;
-  bool may_be_partial = false;  // Its call may have other WRITEs, whose content it lacks.
-  bool is_indivisible = false;  // Later WRITEs of its call will report its content as written.
   MonotonicTime call_start_time;
 };
 

@@ -7,9 +7,7 @@
 namespace shoal {
 namespace {
 
-// A holder that is silent for less than this keeps the write leases that no other client needs.
-constexpr Duration kUncontendedTimeout = 5min;
-constexpr Duration kCheckPeriod = 5s;
+constexpr Duration kCheckPeriod = 1s;
 // A holder whose long pause or partition has just ended gets this long to reconnect and renew.
 constexpr Duration kMinRecallDuration = 2 * kLongWatchTerm;
 // The renewals of a running holder keep its silence below this.
@@ -92,14 +90,12 @@ void WriteLeaseRecaller::record_stalled_writes(const pb::SetRequest& request) {
   if (prober_.is_sender_partitioned(request)) recall->second.partition.extend_to(context_.loop.now());
 }
 
-Duration WriteLeaseRecaller::measure_silence(const pb::LeaseRecord& record) {
-  const MonotonicTime now = context_.loop.now();
-  Period& period = recall_periods_[record.holder_id()];
-  period.extend_to(now);
-  const MonotonicTime contact_time = watches_.get_contact_time(record.holder_id());
-  if (contact_time == MonotonicTime::min())
-    period.start_time = std::min(period.start_time, now - record.silence_ms() * 1ms);
-  return now - std::max(period.start_time, contact_time);
+Duration WriteLeaseRecaller::measure_silence(std::uint64_t holder_id, const Recall& recall) const {
+  const MonotonicTime contact_time = watches_.get_contact_time(holder_id);
+  const MonotonicTime start_time = contact_time == MonotonicTime::min()
+                                       ? recall.start_time - recall.inherited_duration
+                                       : std::max(recall.start_time, contact_time);
+  return context_.loop.now() - start_time;
 }
 
 Task<> WriteLeaseRecaller::log_silence(pb::LeaseRecord record, Duration silence) {
@@ -122,7 +118,7 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
     if (now >= push_time) {
       push_time = now + watches_.get_push_period();
       connections_.push_recall(make_recall(*record));
-      const Duration silence = measure_silence(*record);
+      const Duration silence = measure_silence(holder_id, recall);
       const MonotonicTime renewal_time = watches_.get_renewal_time(holder_id);
       recall.max_live_silence = std::max(recall.max_live_silence, overload_.get_max_live_silence());
       const Duration partition_duration = recall.measure_partition(now);
@@ -147,21 +143,13 @@ Task<> WriteLeaseRecaller::run_recall(InodeId inode_id) {
   recalls_.erase(inode_id);
 }
 
-// Such a lease belongs to a holder that has ended, or that missed its grant.
+// The holder of such a lease is silent, or has missed its grant. Its recall needs no conflict, so the leases
+// of a dead host end on all sets at about the same time.
 Task<> WriteLeaseRecaller::recall_unwatched_leases() {
   while (true) {
     co_await sleep_for(context_.loop, kCheckPeriod);
-    const MonotonicTime now = context_.loop.now();
-    std::erase_if(recall_periods_, [&](const auto& item) { return !item.second.is_current(now); });
-    for (const auto& [id, record] : context_.state.lease_records.get_records()) {
-      if (record.write_lease_id() == 0 || now < watches_.get_expiry_time(id)) continue;
-      const MonotonicTime renewal_time = watches_.get_renewal_time(id.second);
-      if (now >= renewal_time + kUncontendedTimeout) {
-        start_recall(id.first);
-      } else if (now < renewal_time + kLongWatchTerm) {
-        // start_recall would revoke it after kWriteLeaseTimeout, although no request waits for it.
-        connections_.push_recall(make_recall(record));
-      }
+    for (const auto& [inode_id, holder_id] : context_.state.lease_records.get_write_lease_holders()) {
+      if (context_.loop.now() >= watches_.get_expiry_time({inode_id, holder_id})) start_recall(inode_id);
     }
   }
 }

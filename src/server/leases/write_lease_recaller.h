@@ -1,6 +1,6 @@
-// Ends the write leases that other sessions' requests conflict with. A holder answers a recall by saving its
-// buffered writes and releasing the lease. It loses the lease otherwise, and the state machine then refuses
-// those writes, only if it is evicted, or if for kWriteLeaseTimeout of the recall it
+// Ends the write leases that other sessions' requests conflict with, and those of silent holders. A holder
+// answers a recall by saving its buffered writes and closing its tail. It loses the lease otherwise, which
+// leaves the file incomplete until it does that, only if it is evicted, or if for kWriteLeaseTimeout it
 // - is silent, and no overload explains it.
 // - cannot reach a set that has some of its chunks and that answers this leader.
 // That duration is logged, so the next leader or owner continues it.
@@ -52,8 +52,8 @@ class WriteLeaseRecaller {
   };
 
   Task<> run_recall(InodeId inode_id);
-  // Call it for each push. Returns for how long the holder has been both recalled and silent.
-  Duration measure_silence(const pb::LeaseRecord& record);
+  // Returns for how long the holder has been both recalled and silent.
+  [[nodiscard]] Duration measure_silence(std::uint64_t holder_id, const Recall& recall) const;
   Task<> log_silence(pb::LeaseRecord record, Duration silence);
   Task<> recall_unwatched_leases();
 
@@ -64,8 +64,6 @@ class WriteLeaseRecaller {
   const OverloadDetector& overload_;
   SetProber prober_{context_};
   std::map<InodeId, Recall> recalls_;
-  // By holder. They span its files, so that a listing of a dead client's files waits only once.
-  std::map<std::uint64_t, Period> recall_periods_;
   TaskScope tasks_;
 };
 

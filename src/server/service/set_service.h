@@ -22,6 +22,7 @@ struct SetStatistics {
   OperationLatencies request_latencies;
   std::uint64_t stale_layout_count = 0;
   std::uint64_t exported_bytes = 0;
+  std::uint64_t abandoned_tail_count = 0;
   std::vector<SetId> relayed_set_ids;  // See LeaderLocator::list_relayed_sets.
   bool is_overloaded = false;          // See OverloadDetector.
 };

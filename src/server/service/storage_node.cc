@@ -120,6 +120,7 @@ pb::NodeStatus StorageNode::get_status() const {
   status.set_layout_version(layout_.get_version());
   status.set_stale_layout_count(statistics.stale_layout_count);
   status.set_exported_bytes(statistics.exported_bytes);
+  status.set_abandoned_tail_count(statistics.abandoned_tail_count);
   for (const Address& address : callbacks_.get_config_members())
     status.mutable_config_membership()->add_addresses(address);
   for (const auto& [operation, count] : statistics.request_counts) {

@@ -224,6 +224,7 @@ Status set_attributes(SetState& state, const pb::SetAttributes& request, pb::Out
   if (request.has_size()) SHOAL_TRY(resize_file(state, inode, request.size()));
   if (request.has_mark_suspect()) SHOAL_TRY(mark_suspect(state, inode, request.mark_suspect()));
   if (request.accepts_content()) accept_content(inode);
+  if (request.removes_open_tail()) attributes.clear_open_tail();
   set_times(state, attributes, request);
   if (request.has_size() && request.size() == 0 && state.command_version >= 4)
     attributes.set_emptied_at(get_inode_version(attributes));

@@ -47,6 +47,7 @@ class LeaseRecords {
   // Returns the record with the file's write lease, or null.
   [[nodiscard]] const pb::LeaseRecord* find_write_lease(InodeId inode_id) const;
   [[nodiscard]] bool has_write_leases() const { return !write_lease_holders_.empty(); }
+  [[nodiscard]] const auto& get_write_lease_holders() const { return write_lease_holders_; }
   // True if a record of the file has is_writer, and a holder for which `predicate` is true.
   [[nodiscard]] bool has_writer(InodeId inode_id, const auto& predicate) const {
     return std::ranges::any_of(get_inode_items(writers_, inode_id), predicate, &LeaseRecordId::second);

@@ -105,7 +105,7 @@ bool has_foreign_write_lease(const SetState& state, InodeId inode_id, std::uint6
 }
 
 Status check_write_lease(const SetState& state, const pb::SetRequest& request) {
-  if (request.held_write_lease_id() == 0 || !is_enforced(SafetyRule::kRefuseRevokedWriter)) return {};
+  if (request.held_write_lease_id() == 0) return {};
   const InodeId inode_id = find_written_inode(request);
   const pb::LeaseRecord* record = state.lease_records.find_write_lease(inode_id);
   if (record != nullptr && record->write_lease_id() == request.held_write_lease_id()) return {};

@@ -27,7 +27,7 @@ void remove_read_mark(SetState& state, const std::string& key);
 std::uint64_t get_sender_id(const pb::SetRequest& request);
 // True if a session other than `session_id` may have buffered writes to the file.
 bool has_foreign_write_lease(const SetState& state, InodeId inode_id, std::uint64_t session_id);
-// Fails with kIo if `request` saves buffered writes under a lease that has been revoked.
+// For the logs of disk formats up to 6. Fails with kIo if `request` saves writes under a revoked lease.
 Status check_write_lease(const SetState& state, const pb::SetRequest& request);
 // Records the watch and the write lease that a successful create or write requests. The leader has removed
 // the request's watch_interest if another session may have an unlogged watch.

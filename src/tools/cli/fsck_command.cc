@@ -37,12 +37,13 @@ void print_fault_json(const Fault& fault, bool is_first) {
 }
 
 void print_fault_text(const Fault& fault) {
-  fmt::print("FAULT {}: {}\n", get_fault_name(fault.kind), fault.message);
+  fmt::print("{} {}: {}\n", fault.kind == FaultKind::kIncompleteFile ? "NOTE" : "FAULT",
+             get_fault_name(fault.kind), fault.message);
   for (const std::string& path : escape_paths(fault)) fmt::print("  path: {}\n", path);
 }
 
 // Completes the object that the first fault has started.
-void print_report_json(const FsckReport& report) {
+void print_report_json(const FsckReport& report, bool has_printed_fault) {
   Json repairs = Json::array();
   std::uint64_t repaired_blob_count = 0;
   for (const auto& [server_name, blob_count] : report.repaired_blob_counts) {
@@ -66,7 +67,7 @@ void print_report_json(const FsckReport& report) {
                                            {"orphan_count", report.orphan_count},
                                            {"intent_count", report.intent_count},
                                            {"scan_count", report.scan_count}});
-  fmt::print("{}],{}\n", report.is_clean() ? kJsonPrefix : "", summary.substr(1));
+  fmt::print("{}],{}\n", has_printed_fault ? "" : kJsonPrefix, summary.substr(1));
   std::fflush(stdout);
 }
 
@@ -179,7 +180,11 @@ Task<Status> check_volume(const AdminContext& context, FsckOptions options, Repa
   };
   SHOAL_CO_ASSIGN(const FsckReport report, co_await run_fsck(context.client, options));
   for (const Fault& fault : report.faults) options.consume_fault(fault);
-  (context.prints_json ? print_report_json : print_report_text)(report);
+  if (context.prints_json) {
+    print_report_json(report, !is_first_fault);
+  } else {
+    print_report_text(report);
+  }
   if (report.is_clean() && report.is_complete()) co_return {};
   if (report.is_clean())
     co_return Error{ErrorCode::kUnavailable,

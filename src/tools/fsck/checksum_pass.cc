@@ -41,7 +41,8 @@ class PageChecker final : public RecordVisitor {
         {kLink, id, attributes.mode() & S_IFMT, directory.parent_id(), attributes.project_id()});
     if (attributes.link_count() == 0) buckets_.add_fact(index, -1, {kOrphan, id});
     observe_id(id);
-    if (attributes.is_suspect() && !options_.is_fenced) buckets_.mark_suspect(index);
+    if ((attributes.is_suspect() || attributes.open_tail().is_abandoned()) && !options_.is_fenced)
+      buckets_.mark_suspect(index);
     if (!attributes.has_directory()) {
       ++report_.file_count;
       return;

@@ -93,7 +93,7 @@ class LossAcceptor {
     std::vector<Task<Status>> acceptances;
     for (const DirectoryEntry& entry : entries) {
       const auto file = files.find(entry.inode_id);
-      if (file == files.end() || file->second.is_suspect())
+      if (file == files.end() || file->second.is_suspect() || file->second.has_open_tail())
         acceptances.push_back(accept_entry(directory, entry, /*is_given_path=*/false));
     }
     const std::vector<Status> statuses =
@@ -123,11 +123,13 @@ class LossAcceptor {
       }
     }
     if (S_ISDIR(entry.file_type)) pending_directories_.push_back({entry.inode_id, path});
-    if (!reply.response.inode().attributes().is_suspect()) co_return {};
+    const pb::Attributes& attributes = reply.response.inode().attributes();
+    if (!attributes.is_suspect() && !attributes.has_open_tail()) co_return {};
     // The recovery that set the mark has done this, unless it was one of a release up to 0.4.0.
-    SHOAL_CO_TRY(co_await repair_block_map(session_, reply.response.inode().attributes()));
+    if (attributes.is_suspect()) SHOAL_CO_TRY(co_await repair_block_map(session_, attributes));
     request.mutable_set_attributes()->set_inode_id(entry.inode_id);
-    request.mutable_set_attributes()->set_accepts_content(true);
+    request.mutable_set_attributes()->set_accepts_content(attributes.is_suspect());
+    request.mutable_set_attributes()->set_removes_open_tail(attributes.has_open_tail());
     reply = co_await session_.call_mutation(get_slot(entry.inode_id), std::move(request));
     SHOAL_CO_TRY(reply.get_status());
     log_acceptance_(path, AcceptanceKind::kClearedMark);

@@ -110,6 +110,9 @@ Finding ReferenceCounter::evaluate_inode(InodeId inode_id, const InodeCounts& in
   if (inode.attributes->is_suspect() && inode.attributes->link_count() != 0)
     add_fault(finding, FaultKind::kSuspectContent, "inode {} may have lost data",
               encode_inode_number(inode_id));
+  if (inode.attributes->open_tail().is_abandoned() && inode.attributes->link_count() != 0)
+    add_fault(finding, FaultKind::kIncompleteFile, "inode {} lacks the last writes of client {:016x}",
+              encode_inode_number(inode_id), inode.attributes->open_tail().session_id());
   if (!IntervalSet(inode.attributes->stripes().reserved_bounds()).contains(inode.chunk_indexes)) {
     add_fault(finding, FaultKind::kUnreservedChunk,
               "inode {} has chunks outside its reserved ranges: change_time={}",

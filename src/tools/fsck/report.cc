@@ -47,6 +47,8 @@ std::string_view get_fault_name(FaultKind kind) {
       return "inconsistent_content";
     case FaultKind::kSuspectContent:
       return "suspect_content";
+    case FaultKind::kIncompleteFile:
+      return "incomplete_file";
     case FaultKind::kMissingOrphanRecord:
       return "missing_orphan_record";
     case FaultKind::kProjectId:
@@ -72,7 +74,7 @@ void FsckReport::add_misnamed_inode(MisnamedInode inode) {
 }
 
 void FsckReport::add_fault(Fault fault) {
-  ++fault_count;
+  if (fault.kind != FaultKind::kIncompleteFile) ++fault_count;
   if (fault.inode_id != 0 || fault_count <= kMaxListedFaultCount) faults.push_back(std::move(fault));
 }
 

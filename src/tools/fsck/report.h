@@ -63,6 +63,7 @@ enum class FaultKind : std::uint8_t {
   kUnreservedChunk,
   kInconsistentContent,
   kSuspectContent,
+  kIncompleteFile,
   kMissingOrphanRecord,
   kProjectId,
   kProjectUsage,

@@ -9,16 +9,16 @@ import time
 
 from harness import IS_CONTROL, LocalCluster, get_call_result, log, read_file, run_test, write_file
 
-RECORD_COUNT = 200
-# docs/guarantees.md gives 3 s. The term of a write lease is 10 s.
+RECORD_COUNT = 200  # They have over 1 MiB, which would open a tail on a new file.
+# docs/guarantees.md gives 3 s. A write lease would cost 12 s.
 MAX_DELAY_SECONDS = 8
 
 
 def check_shared_log():
     cluster = LocalCluster(3)
-    write_file(cluster.mount_volume() + "/log", b"")
-    stopped, running = (cluster.add_mount(options="write_behind") for _ in range(2))
-    records = [f"first {index}\n".encode() for index in range(RECORD_COUNT)]
+    write_file(cluster.mount_volume() + "/log", b"header\n")
+    stopped, running = (cluster.add_mount() for _ in range(2))
+    records = [f"first {index:8000}\n".encode() for index in range(RECORD_COUNT)]
     descriptor = os.open(stopped.path + "/log", os.O_WRONLY | os.O_APPEND)
     for record in records:
         os.write(descriptor, record)
@@ -33,7 +33,7 @@ def check_shared_log():
     content = read_file(running.path + "/log")
     summary = f"delay={delay:.1f} s, write and close gave {results}, line_count={len(content.splitlines())}"
     log(summary)
-    is_complete = content == b"".join(records) + b"second\nlast\n"
+    is_complete = content == b"header\n" + b"".join(records) + b"second\nlast\n"
     return None if is_complete and results == ["success"] * 2 and delay < MAX_DELAY_SECONDS else summary
 
 

@@ -1,35 +1,28 @@
 """After a mount has lost buffered writes, the writer's ftruncate must not put zeros in their place.
 
-An outage beyond request_timeout loses them. With --control, the outage is short.
+Another mount's append during a partition loses them.
 """
-# Properties: seconds=15
+# Properties: seconds=25
 import os
-import signal
-import time
 
-from harness import IS_CONTROL, Cluster, get_call_result, log, read_file, require, run_test, signal_processes
+from harness import Cluster, get_call_result, log, read_file, run_test
+from harness.buffering import CONFLICTING_LINE, MountHost, lose_write, open_tail
 
-PARTS = [b"first\n", b"last\n"]
-FINAL_SIZE = 16
+FINAL_SIZE = 32
 
 
 def check_promise():
-    cluster = Cluster("5s")
+    cluster = Cluster("60s")
     cluster.create_volume(3)
-    observer, root = cluster.mount_volume(), cluster.mount_volume(options="write_behind")
-    process_ids = [node.process.pid for node in cluster.list_nodes("server")]
-    descriptor = os.open(root + "/output", os.O_CREAT | os.O_WRONLY)
-    signal_processes(process_ids, signal.SIGSTOP)
-    for part in PARTS:
-        os.write(descriptor, part)
-        time.sleep(0.2)
-    time.sleep(1 if IS_CONTROL else 8)
-    signal_processes(process_ids, signal.SIGCONT)
-    require(cluster.wait_until_healthy(), "the volume is not healthy after SIGCONT")
+    path, mount = cluster.mount_volume() + "/output", cluster.add_mount(options="allow_other,write_behind")
+    host = MountHost(mount)
+    descriptor = os.open(mount.path + "/output", os.O_CREAT | os.O_WRONLY)
+    open_tail(descriptor)
+    lose_write(host, path, os.write, descriptor, b"last\n")
     result = get_call_result(os.ftruncate, descriptor, FINAL_SIZE)
-    content = read_file(observer + "/output")
-    log(description := f"ftruncate gave {result}, and another mount reads {content}")
-    return not b"".join(PARTS).ljust(FINAL_SIZE, b"\0").startswith(content) and description
+    os.removexattr(path, "system.shoal.incomplete")
+    log(description := f"ftruncate gave {result}, and the accepted file has {read_file(path)}")
+    return (result, read_file(path)) != ("EIO", b"first\n" + CONFLICTING_LINE) and description
 
 
 run_test(check_promise)

@@ -1,4 +1,4 @@
-"""A write that has returned must be whole or absent after a kill of a mount that cannot see its caller.
+"""After a kill of a mount that cannot see its caller, a file must have each write that has returned, or fail to open.
 
 The mount has write_behind and its own PID namespace. The set of the later chunks is down, so a write may also block.
 With --vectored, the call has so many small buffers that the kernel splits it within the first chunk. With --append,
@@ -11,15 +11,18 @@ import signal
 import sys
 import time
 
-from harness import MIB, Cluster, log, make_directory_on_set, run_test
+from harness import MIB, Cluster, log, make_directory_on_set, require_timing, run_test
+from harness.buffering import find_readable_size, open_tail
 
 RECORD_SIZE = 3 * MIB
 BUFFER_COUNT = 768 if "--vectored" in sys.argv else 1
 FILE_COUNT = 8
+HEADER = b"header\n"
 
 
 def write_record(path):
     descriptor = os.open(path, os.O_CREAT | os.O_WRONLY | (os.O_APPEND if "--append" in sys.argv else 0))
+    open_tail(descriptor, HEADER)
     return os.writev(descriptor, [b"x" * (RECORD_SIZE // BUFFER_COUNT) for _ in range(BUFFER_COUNT)])
 
 
@@ -40,8 +43,9 @@ def check_promise():
         os.kill(mount.process_id, signal.SIGKILL)
     for name in stopped_names:
         cluster[name].start()
-    log(sizes := list(pool.map(os.path.getsize, (f"{observer}{directory}/{name}" for name in returned_names))))
-    return any(size % RECORD_SIZE for size in sizes) and f"a write of {RECORD_SIZE} bytes left a part: {sizes}"
+    require_timing(returned_names, "no write was buffered")
+    log(sizes := list(pool.map(find_readable_size, (f"{observer}{directory}/{name}" for name in returned_names))))
+    return set(sizes) - {None, len(HEADER) + RECORD_SIZE} and f"a write of {RECORD_SIZE} bytes left a part: {sizes}"
 
 
 run_test(check_promise)

@@ -1,13 +1,14 @@
 """While the set is down, fsync must fail after about request_timeout.
 
-With --control, the buffered writes do not overlap.
+A burst of writes precedes it, of which the last are buffered. With --control, they are longer.
 """
+import signal
 import subprocess
 import sys
 import time
 
 # Properties: seconds=100 timeout=170
-from harness import IS_CONTROL, BridgedCluster, log, run_test
+from harness import IS_CONTROL, BridgedCluster, log, require_timing, run_test, signal_processes
 
 TIMEOUT_SECONDS = 4
 WRITER = """
@@ -17,7 +18,7 @@ for index in range(24):
     if index == 3:
         print(flush=True)
         input()
-    os.pwrite(descriptor, b"progress %2d" % index, index * int(sys.argv[2]))
+    os.write(descriptor, b"x" * int(sys.argv[2]))
 try:
     os.fsync(descriptor)
 except OSError as error:
@@ -30,13 +31,13 @@ def measure_fsync():
     root = cluster.mount_volume(options="write_behind")
     time.sleep(3)
     writer = subprocess.Popen(
-        [sys.executable, "-c", WRITER, f"{root}/file", "4096" if IS_CONTROL else "0"],
+        [sys.executable, "-c", WRITER, f"{root}/file", "4096" if IS_CONTROL else "10"],
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         text=True,
     )
     writer.stdout.readline()
-    cluster.stop_nodes(*cluster.server_names)
+    signal_processes([cluster[name].process.pid for name in cluster.server_names], signal.SIGKILL)
     start = time.monotonic()
     print(file=writer.stdin, flush=True)
     error, duration = writer.stdout.readline().strip(), time.monotonic() - start
@@ -44,6 +45,7 @@ def measure_fsync():
         f"fsync failed with {error!r} after {duration:.1f} s, which is {duration / TIMEOUT_SECONDS:.1f} times"
         " request_timeout"
     )
+    require_timing(error, "the writes were not buffered")
     return duration > 4 * TIMEOUT_SECONDS
 
 

@@ -20,6 +20,7 @@ from harness import (
     run_test,
     signal_processes,
 )
+from harness.buffering import open_library_tail
 
 OUTAGE_SECONDS = 3
 
@@ -27,13 +28,13 @@ OUTAGE_SECONDS = 3
 def publish_directory(config, directory, path, process_ids):
     client = Client(config, raises_errors=True)
     file = client.open_file(path, os.O_WRONLY | Library.O_WRITE_BEHIND)
-    client.library.write_range(file, b"a", 0)
+    open_library_tail(client.library, file, b"aaa")
     signal_processes(process_ids, signal.SIGSTOP)
     threading.Timer(OUTAGE_SECONDS, signal_processes, (process_ids, signal.SIGCONT)).start()
     # The stopped servers receive the first of these writes, and the second waits in the client for that commit.
-    client.library.write_range(file, b"b", 1)
+    client.library.write_range(file, b"b", 3)
     time.sleep(0.2)
-    client.library.write_range(file, b"c", 2)
+    client.library.write_range(file, b"c", 4)
     if IS_CONTROL:
         client.library.fsync(file)
     client.rename(directory, "/published", 0)
@@ -62,7 +63,7 @@ def check_promise():
     require(writer.exitcode == 0, f"the writer exited with {writer.exitcode}")
     content = client.read_file("/published/output")
     log(description := f"after the rename of its directory, the file has {content}")
-    return content != b"abc" and description
+    return content != b"aaabc" and description
 
 
 run_test(check_promise)

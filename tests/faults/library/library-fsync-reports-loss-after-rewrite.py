@@ -1,31 +1,25 @@
 """shoal_close reports lost writes. The shoal_fsync of a complete rewrite with O_TRUNC must then succeed.
 
-An outage beyond request_timeout loses the writes. With --control, the outage is short.
+A mount's append during a partition loses the writes.
 With --remote, another client empties the file.
 """
 # Properties: seconds=20 variant=remote
 import os
-import signal
 import sys
-import time
 
-from harness import IS_CONTROL, Cluster, Library, log, require, require_timing, run_test, signal_processes
+from harness import Cluster, Library, log, require, run_test
+from harness.buffering import LibraryHost, lose_write, open_library_tail
 
 
 def check_promise():
-    cluster = Cluster("5s")
+    cluster = Cluster("60s")
     cluster.create_volume(3)
-    client = cluster.connect_client()
+    root, host, client = cluster.mount_volume(options="allow_other"), LibraryHost(), cluster.connect_client()
     library = client.library
-    process_ids = [node.process.pid for node in cluster.list_nodes("server")]
     file = client.open_file("/output", os.O_CREAT | os.O_WRONLY | Library.O_WRITE_BEHIND)
-    require(library.write_range(file, b"a", 0) == 1, "the first write failed")
-    signal_processes(process_ids, signal.SIGSTOP)
-    require_timing(library.write_range(file, b"b", 1) == 1, "the write was not buffered")
-    time.sleep(1 if IS_CONTROL else 8)
-    signal_processes(process_ids, signal.SIGCONT)
-    require(cluster.wait_until_healthy(), "the volume is not healthy after SIGCONT")
-    require(library.close(file) < 0 or IS_CONTROL, "shoal_close reported no loss")
+    open_library_tail(library, file)
+    lose_write(host, root + "/output", library.write_range, file, b"last\n", 6)
+    require(library.close(file) < 0, "shoal_close reported no loss")
     truncating_client = cluster.connect_client() if "--remote" in sys.argv else client
     file = truncating_client.open_file("/output", os.O_WRONLY | os.O_TRUNC | Library.O_WRITE_BEHIND)
     if truncating_client is not client:

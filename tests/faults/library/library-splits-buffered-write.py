@@ -18,7 +18,6 @@ def write_and_exit(config, path):
     library, content = client.library, b"x" * RECORD_SIZE
     file = client.open_file(path, os.O_CREAT | os.O_WRONLY | Library.O_WRITE_BEHIND)
     library.write_range(file, content, 0)
-    library.fsync(file)
     if IS_CONTROL:
         length = library.append(file, content, RECORD_SIZE, None)
     else:
@@ -35,8 +34,8 @@ def check_promise():
         writer.start()
         writer.join()
         require(writer.exitcode == 0, f"the writer exited with {writer.exitcode}")
-    client = cluster.connect_client()
-    log(sizes := [len(client.read_file(path, 3 * RECORD_SIZE)) for path in paths])
+    root = cluster.mount_volume()
+    log(sizes := [os.path.getsize(root + path) for path in paths])
     if any(size % RECORD_SIZE for size in sizes):
         return f"each file had two writes of {RECORD_SIZE} bytes, and their sizes are {sizes}"
 

@@ -3,6 +3,7 @@
 The set of a later chunk is down, so that the kill finds it unsaved. With --control, the call is a shoal_pwrite.
 """
 # Properties: seconds=60
+import os
 import subprocess
 import sys
 import time
@@ -14,10 +15,11 @@ FILE_COUNT = 6
 WRITER = f"""
 import os, sys
 from harness import Client, Library
+from harness.buffering import open_library_tail
 client = Client(sys.argv[2])
 file = client.open_file(sys.argv[1], os.O_CREAT | os.O_WRONLY | Library.O_WRITE_BEHIND)
-client.library.ftruncate(file, 0)  # It obtains the write lease.
-print(client.library.{"pwrite" if IS_CONTROL else "pwrite_ordered"}(file, b"x" * {RECORD_SIZE}, {RECORD_SIZE}, 0))
+open_library_tail(client.library, file, b"aaa")
+print(client.library.{"pwrite" if IS_CONTROL else "pwrite_ordered"}(file, b"x" * {RECORD_SIZE}, {RECORD_SIZE}, 3))
 sys.stdout.flush()
 sys.stdin.read()
 """
@@ -39,7 +41,8 @@ def check_promise():
         writer.kill()
     for name in stopped_names:
         cluster[name].start()
-    log(sizes := [len(client.read_file(path, RECORD_SIZE)) for path in paths])
+    root = cluster.mount_volume()
+    log(sizes := [os.path.getsize(root + path) - 3 for path in paths])
     if any(size % RECORD_SIZE for size in sizes):
         return f"each file had one call of {RECORD_SIZE} bytes, and their sizes are {sizes}"
 

@@ -32,7 +32,8 @@ def append_records(library, file, results):
         start_time = time.monotonic()
         library.write_range(file, b"y", MIB + 1 + index)
         durations.append(round(time.monotonic() - start_time, 2))
-        library.fsync(file)
+        if index % 5 == 4:  # The writes before it open a tail, so the last ones need the survey.
+            library.fsync(file)
         time.sleep(0.5)
     results.append(max(durations))
 

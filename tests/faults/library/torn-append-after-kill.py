@@ -1,4 +1,4 @@
-"""Kills processes that call shoal_append in a loop, and reads their files through another client.
+"""Kills processes that call shoal_append in a loop, and accepts and reads their files through another client.
 
 With --control each append is followed by shoal_fsync, so that only one is in progress at the kill.
 """
@@ -49,6 +49,7 @@ def test_appends():
     client = cluster.connect_client()
     torn_files = set()
     for writer_index in range(WRITER_COUNT):
+        client.removexattr(f"log-{writer_index}", "system.shoal.incomplete")
         file = client.open_file(f"log-{writer_index}", os.O_RDONLY)
         content, offset = library.read_range(file, MAX_FILE_SIZE + MIB), 0
         for record in list_records(writer_index):

@@ -10,6 +10,7 @@ import time
 
 # Properties: seconds=20 timeout=170
 from harness import IS_CONTROL, MIB, LocalCluster, get_call_result, log, require_timing, run_test
+from harness.buffering import open_tail
 from harness.processes import signal_processes
 
 
@@ -39,7 +40,7 @@ def check_promise(cluster):
         os.open(other_path, os.O_RDONLY)
         reader = os.open(path, os.O_RDONLY)
     else:
-        os.write(writer, b"x")
+        open_tail(writer)
         require_buffered_write(server_process_ids, writer)
     assert any(get_call_result(os.write, writer, bytes(MIB // 2)) == "ENOSPC" for _ in range(4000))
     if not IS_CONTROL:

@@ -8,6 +8,7 @@ import time
 
 # Properties: seconds=10 timeout=170
 from harness import IS_CONTROL, MIB, Cluster, get_call_result, run_test
+from harness.buffering import open_tail
 from harness.full_set import fill_set
 
 IDLE_SECONDS = 2.5
@@ -17,6 +18,7 @@ def check_write():
     cluster = Cluster(request_timeout="60s", mount_options="write_behind", capacity="350MiB")
     cluster.create_volume(3)
     writer = os.open(f"{cluster.mount_volume()}/output", os.O_CREAT | os.O_WRONLY)
+    open_tail(writer)
     if not IS_CONTROL:
         fill_set(cluster.connect_client())
     time.sleep(IDLE_SECONDS)

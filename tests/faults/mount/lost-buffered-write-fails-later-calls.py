@@ -1,53 +1,42 @@
-"""Writes are buffered while every server is stopped, and are then lost. No later call may hide that.
-
-With --control, the servers resume before request_timeout, and nothing is lost.
-"""
+"""A write is buffered during a partition, and another mount's append loses it. No later call may hide that."""
 import ctypes
 import os
-import signal
-import time
 
-# Properties: seconds=15 timeout=170
-from harness import IS_CONTROL, LocalCluster, get_call_result, log, run_test
+# Properties: seconds=25 timeout=170
+from harness import LocalCluster, get_call_result, log, require_within, run_test
+from harness.buffering import CONFLICTING_LINE, MountHost, lose_write, open_tail
 
-SYNCED_CONTENT = b"synced\n"
+SAVED_CONTENT = b"saved\n"
 RECORD = b"buffered\n"
 
 
 def check_calls():
-    cluster = LocalCluster(3, mount_options="write_behind")
-    cluster.write_client_config("5s", cluster.client_config)
-    root = cluster.mount_volume()
-    process_ids = [cluster.get_pid(server["name"]) for server in cluster.get_status()["servers"]]
+    cluster = LocalCluster(3, mount_options="allow_other,write_behind")
+    mount, other_root = cluster.add_mount(), cluster.mount_volume()
+    root = mount.path
+    host = MountHost(mount)
     directory = os.open(root, os.O_RDONLY)
     writer = os.open(f"{root}/file", os.O_CREAT | os.O_WRONLY)
-    os.write(writer, SYNCED_CONTENT)
-    os.fsync(writer)
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGSTOP)
-    try:
-        if get_call_result(os.write, writer, RECORD) != "success":
-            return "the write was not buffered"
-        time.sleep(1 if IS_CONTROL else 10)
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
+    open_tail(writer, SAVED_CONTENT)
+    lose_write(host, f"{other_root}/file", os.write, writer, RECORD)
+    require_within(lambda: "were not saved" in mount.read_log(), 60, "the mount has logged the loss")
+
     results = {
         "write": get_call_result(os.write, writer, RECORD),
-        "overwrite": get_call_result(os.pwrite, writer, SYNCED_CONTENT, 0),
+        "overwrite": get_call_result(os.pwrite, writer, SAVED_CONTENT, 0),
         "syncfs": "failure" if ctypes.CDLL(None).syncfs(directory) else "success",
-        "fsync of a new descriptor": get_call_result(os.fsync, os.open(f"{root}/file", os.O_RDONLY)),
+        "fsync of a new descriptor": get_call_result(os.fsync, os.open(f"{root}/file", os.O_WRONLY)),
+        "open": get_call_result(os.open, f"{root}/file", os.O_RDONLY),
         "first fsync": get_call_result(os.fsync, writer),
         "second fsync": get_call_result(os.fsync, writer),
         "close": get_call_result(os.close, writer),
     }
     log(results)
-    wrong_results = [
-        f"{call} gave {result}" for call, result in results.items() if (result == "success") != IS_CONTROL
-    ]
+    wrong_results = [f"{call} succeeded" for call, result in results.items() if result == "success"]
+    os.removexattr(f"{root}/file", "system.shoal.incomplete")
     with open(f"{root}/file", "rb+") as file:
-        if file.read() not in [SYNCED_CONTENT + RECORD * count for count in ([2] if IS_CONTROL else [0, 1])]:
-            wrong_results.append("the content is not a prefix of the successful writes")
+        if file.read() != SAVED_CONTENT + CONFLICTING_LINE:
+            wrong_results.append("the content is not that of the saved writes")
         file.write(RECORD)
     return wrong_results
 

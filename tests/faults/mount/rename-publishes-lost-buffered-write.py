@@ -1,56 +1,40 @@
-"""A buffered write of `program > new && mv new file` is lost. The shell ignores close, so mv must fail
-until an fsync has reported the loss.
+"""A file that has lost a buffered write must not open under any name, until any mount has rewritten it.
 
-With --control, the servers resume before request_timeout, and nothing is lost.
+`program > new/output && mv ...` ignores the result of close. Another mount's append during a partition loses the
+write. With --hidden, the mount runs in its own PID namespace.
 """
+# Properties: seconds=25 variant=hidden
+import errno
 import os
-import signal
-import subprocess
-import time
+import sys
 
-# Properties: seconds=15 timeout=170
-from harness import (
-    IS_CONTROL,
-    LocalCluster,
-    get_call_result,
-    read_file,
-    require,
-    run_test,
-    signal_processes,
-    wait_until,
-)
-
-# The last line is in a second batch, which is never sent if the first times out.
-JOB = "{ echo opened >&2; read; echo first; read -t 0.2; echo last; } > new && read && mv new file"
+from harness import Cluster, get_call_result, read_file, require, run_test, write_file
+from harness.buffering import MountHost, find_readable_size, lose_write, open_tail
 
 
-def check_publication():
-    cluster = LocalCluster(3, mount_options="write_behind")
-    cluster.write_client_config("5s", cluster.client_config)
-    root = cluster.mount_volume()
-    process_ids = [cluster.get_pid(server["name"]) for server in cluster.get_status()["servers"]]
-    job = subprocess.Popen(["bash", "-c", JOB], cwd=root, stdin=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
-    require(job.stderr.readline() == b"opened\n", "the job did not open its output")
-    signal_processes(process_ids, signal.SIGSTOP)
-    job.stdin.write(b"\n")
-    if IS_CONTROL:
-        time.sleep(1)
-    else:
-        wait_until(lambda: "were not saved" in cluster.get_mount(root).read_log(), 20)
-    signal_processes(process_ids, signal.SIGCONT)
-    require(cluster.wait_until_healthy(), "the cluster is not healthy after SIGCONT")
-    job.communicate(b"\n")
-    if job.returncode == 0:
-        content = read_file(f"{root}/file")
-        return content != b"first\nlast\n" and f"the job succeeded and published {content}"
-    if IS_CONTROL:
-        return f"the job exited with {job.returncode}"
-    rename = os.rename, f"{root}/new", f"{root}/incomplete"
-    link = os.link, f"{root}/new", f"{root}/link"
-    sync = os.fsync, os.open(f"{root}/new", os.O_RDONLY)
-    results = [get_call_result(*call) for call in (rename, link, sync, link, rename)]
-    expected = ["EIO", "EIO", "ETIMEDOUT", "success", "success"]
-    return results != expected and f"rename, link, fsync, link and rename gave {results}"
+def check_promise():
+    cluster = Cluster("60s")
+    cluster.create_volume(3)
+    prefix = ["unshare", "--pid", "--fork", "--kill-child"] if "--hidden" in sys.argv else []
+    mount, other_root = cluster.add_mount(options="allow_other,write_behind", prefix=prefix), cluster.mount_volume()
+    os.chdir(mount.path)
+    os.mkdir("new")
+    write_file("./file", b"earlier version\n")
+    host = MountHost(mount)
+    descriptor = os.open("new/output", os.O_WRONLY | os.O_CREAT)
+    open_tail(descriptor)
+    lose_write(host, other_root + "/new/output", os.write, descriptor, b"last\n")
+    require(get_call_result(os.close, descriptor) == "EIO", "close did not report the loss")
+    os.rename("new", "published")
+    os.link("published/output", "link")
+    os.rename("link", "file")
+    paths = [f"{root}/{name}" for root in (mount.path, other_root) for name in ("published/output", "file")]
+    sizes, library_result = list(map(find_readable_size, paths)), cluster.connect_client().read_file("/file")
+    if set(sizes) != {None} or library_result != -errno.EIO:
+        return f"an incomplete file is readable: {sizes=} {library_result=}"
+    write_file(other_root + "/file", b"complete\n")
+    os.rename("file", "done")
+    return read_file("done") != b"complete\n" and "the rewritten file has wrong content"
 
 
-run_test(check_publication)
+run_test(check_promise)

@@ -7,6 +7,7 @@ import os
 import time
 
 from harness import IS_CONTROL, Cluster, log, require, run_test
+from harness.buffering import open_tail
 
 MAX_STAT_SECONDS = 8
 
@@ -16,7 +17,7 @@ def check_promise():
     cluster.create_volume(3)
     observer, mount = cluster.mount_volume(), cluster.add_mount(options="write_behind")
     descriptor = os.open(mount.path + "/log", os.O_CREAT | os.O_WRONLY)
-    os.write(descriptor, b"line\n")
+    open_tail(descriptor)
     if IS_CONTROL:
         os.close(descriptor)
     mount.process.terminate()

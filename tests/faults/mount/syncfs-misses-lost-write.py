@@ -52,7 +52,8 @@ def check_promise(cluster):
     late_writes = threading.Thread(target=write_records, args=[5])
     late_writes.start()
     late_writes.join(1)
-    os.stat(second.path + "/output")  # This would fence a writer with unsaved writes.
+    with open(second.path + "/output", "ab") as file:  # This loses the buffered writes.
+        file.write(b"other")
     first.end_partition()
     late_writes.join()
     os.stat(first.path + "/output")  # Returns when the first mount has reconnected.
@@ -68,7 +69,7 @@ def check_promise(cluster):
         f"written: {10 * len(RECORD)} bytes, saved: {size}, syncfs: {syncfs_result}, "
         f"fsync of a new descriptor: {fsync_result}"
     )
-    return size != 10 * len(RECORD) and syncfs_result == "success"
+    return size < 10 * len(RECORD) and syncfs_result == "success"
 
 
 run_test(check_promise, start_cluster())

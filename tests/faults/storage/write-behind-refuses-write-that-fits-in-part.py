@@ -8,6 +8,7 @@ import os
 import sys
 
 from harness import IS_CONTROL, MIB, Cluster, log, make_directory_on_set, read_file, run_test
+from harness.buffering import open_tail
 from harness.full_set import fill_directory_set
 
 CALL_SIZE = 6 * MIB
@@ -35,7 +36,7 @@ def check_promise():
     violations = []
     for index, directory in enumerate(create_directories(cluster)):
         descriptor = os.open(path := f"{root}{directory}/output{index}", os.O_CREAT | os.O_WRONLY)
-        os.write(descriptor, HEADER)
+        open_tail(descriptor, HEADER)
         try:
             result = os.write(descriptor, b"x" * CALL_SIZE)
         except OSError as error:

@@ -33,7 +33,7 @@ def check_promise():
         except OSError as error:
             error_counts[f"{function.__name__} {errno.errorcode[error.errno]}"] += 1
 
-    for descriptor in descriptors:  # The second write to a file obtains its write lease.
+    for descriptor in descriptors:
         os.write(descriptor, HEADER_LINE)
         os.write(descriptor, HEADER_LINE)
     start_time = time.monotonic()

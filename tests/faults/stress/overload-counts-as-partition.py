@@ -31,10 +31,10 @@ def prepare_change(descriptor):
         mapping[-1:] = b"a"
         return lambda: mapping.__setitem__(-1, ord("b"))
     time.sleep(3)  # The other clients' leases expire.
-    os.ftruncate(descriptor, OFFSET - 2)
-    for offset in (OFFSET - 2, OFFSET - 1):  # The second write surveys the sets' free space.
+    os.ftruncate(descriptor, OFFSET - 4)
+    for offset in range(OFFSET - 4, OFFSET):  # Three open the tail, and the last surveys the sets' free space.
         os.pwrite(descriptor, b"a", offset)
-        os.fsync(descriptor)
+    os.fstat(descriptor)  # It saves them, and keeps the tail for 1 s.
     return lambda: os.pwrite(descriptor, b"b", OFFSET)
 
 

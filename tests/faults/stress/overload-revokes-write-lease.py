@@ -10,7 +10,8 @@ import concurrent.futures
 import os
 import time
 
-from harness import IS_CONTROL, Cluster, Library, log, require, run_command, run_test
+from harness import IS_CONTROL, Cluster, Library, log, require, require_timing, run_command, run_test
+from harness.buffering import open_library_tail
 from harness.queues import create_queues, set_queue_rates
 
 SESSION_COUNT, BURST_FILE_SIZE, CALL_COUNT = 40, 2000, 240
@@ -30,7 +31,7 @@ def check_promise():
     file = writer.open_file("/output", os.O_WRONLY | os.O_CREAT | Library.O_WRITE_BEHIND)
     reader_file = reader.open_file("/output", os.O_RDONLY)
     time.sleep(3)  # The reader's leases expire, and the writer may request another write lease.
-    require(library.write_range(file, b"first\n", 0) == 6 and library.fsync(file) == 0, "the first write failed")
+    open_library_tail(library, file)
     set_queue_rates(CALL_COUNT * BURST_FILE_SIZE / BURST_SECONDS)
     with concurrent.futures.ThreadPoolExecutor(CALL_COUNT + 2) as executor:
         calls = []
@@ -42,6 +43,7 @@ def check_promise():
                 time.sleep(0.05)
         time.sleep(0.2)
         write = executor.submit(library.write_range, file, b"second\n", 6)
+        require_timing(IS_CONTROL or concurrent.futures.wait([write], 3).done, "the write was not buffered")
         time.sleep(BURST_SECONDS)
         set_queue_rates(1e9)
     require(all(call.result() == BURST_FILE_SIZE for call in calls), "a write of the burst failed")

@@ -15,6 +15,7 @@ import sys
 import time
 
 from harness import IS_CONTROL, Cluster, create_client_namespace, log, run_test, start_thread, wait_until
+from harness.buffering import open_tail
 
 THREAD_COUNT, FILE_SIZE = 40, 60000
 TIMEOUT_SECONDS = 36
@@ -35,8 +36,7 @@ def check_promise():
         start_thread(publish_repeatedly, next(clients), f"/file-{index}")
     time.sleep(20)
     descriptor = os.open(mount.path + "/output", (os.O_RDWR if "--mapping" in sys.argv else os.O_WRONLY) | os.O_CREAT)
-    os.write(descriptor, b"first\n")
-    os.fsync(descriptor)
+    open_tail(descriptor)
     if "--mapping" in sys.argv:
         mapping = mmap.mmap(descriptor, 5)
         mapping[:] = b"FIRST"

@@ -16,6 +16,7 @@ import os
 import time
 
 from harness import IS_CONTROL, Cluster, Library, create_client_namespace, log, require, run_test
+from harness.buffering import open_library_tail
 
 FILE_COUNT, FILE_SIZE = 200, 60000
 
@@ -30,7 +31,7 @@ def check_promise():
     locked_file = writer.open_file("/lock", os.O_RDWR | os.O_CREAT)
     require(library.lock_file(locked_file, fcntl.F_WRLCK, 0) == 0, "a free lock was refused")
     file = writer.open_file("/output", os.O_WRONLY | os.O_CREAT | Library.O_WRITE_BEHIND)
-    require(library.write_range(file, b"first\n", 0) == 6 and library.fsync(file) == 0, "the first write failed")
+    open_library_tail(library, file)
     content = os.urandom(FILE_SIZE)
     with concurrent.futures.ThreadPoolExecutor(8 if IS_CONTROL else FILE_COUNT) as executor:
         results = executor.map(lambda index: writer.publish_file(f"/file-{index}", content), range(FILE_COUNT))

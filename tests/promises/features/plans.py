@@ -48,7 +48,7 @@ class Run:
         os.mkdir(path := f"{TEST_DIRECTORY}/{name}-{self.generation}")
         for child in ("work", "streams"):
             os.symlink(child, f"{path}/{child}")  # Once it is unmounted, calls give ELOOP instead of ENOENT.
-        options = "rw" if name == WRITE_THROUGH_CLIENT else "write_behind"
+        options = {WRITE_THROUGH_CLIENT: "write_through", "m2": "rw"}.get(name, "write_behind")
         self.mounts[name] = Mount(os.path.basename(path), get_config_path(name), options,
                                   self.cluster.get_command_prefix(name), None)
         os.symlink(path, TEST_DIRECTORY + "/link")

@@ -159,6 +159,13 @@ class Checker:
             return read["error"] == "EIO" and self.overlaps_revival(
                 calls[0]["start"], min(self.get_last_change_time(calls), time))
 
+        def may_be_incomplete(read, time):
+            """The writer was lost within the stream, or a call has reported that its writes were not saved."""
+            is_refusal = read["error"] == "EIO" or has_command_error(read, "was incomplete")
+            return is_refusal and not writes_through and (failures or any(
+                fault["start"] < time and {"all", calls[0]["client"]} & set(fault["silent_clients"])
+                for fault in faults))
+
         def get_saved_size(time):
             sync_times = [time] if writes_through else [call["start"] for call in syncs if call["end"] < time]
             return get_written_size(max(sync_times, default=0))
@@ -167,10 +174,6 @@ class Checker:
             # A call can report the loss of the writes since the last successful sync.
             start = max((sync["start"] for sync in syncs if sync["end"] < call["start"]), default=calls[0]["start"])
             self.check_error(call, None if writes_through or call in unlinks else start)
-        # A mount fails the rename until an fsync has reported the loss. The successor of a killed mount cannot.
-        if calls[0]["client"][0] == "m" and not any(
-                call["operation"] == "fsync" or call["error"] in KILLED_MOUNT_ERRORS for call in failures):
-            syncs += renames
         saved_size = get_saved_size(math.inf)
         is_in_lost_and_found = lost_length is not None and lost_length >= saved_size
         self.figures["streams_in_lost_and_found"] += is_in_lost_and_found
@@ -179,7 +182,7 @@ class Checker:
             start, end = views[0]["interval"]
             failed_views = [view for view in views if view["error"] not in (None, "ENOENT")]
             for view in failed_views:
-                if not may_be_suspect(view, end):
+                if not may_be_suspect(view, end) and not may_be_incomplete(view, end):
                     self.check_snapshot_error(view, start, end)
             if failed_views or end > loss_time:
                 continue
@@ -205,15 +208,18 @@ class Checker:
                             read)
             if is_revived:
                 continue
-            self.check_rule("no fsync, close or rename succeeds after a loss",
+            self.check_rule("a file that opens has every returned write",
+                            read.get("was_suspect") or result["size"] >= get_written_size(read["start"]), read)
+            self.check_rule("no fsync or close succeeds after a loss",
                             result["size"] >= min(saved_size, get_written_size(read["start"])), read, calls[-4:])
-            # A write at an offset that has failed or not yet returned is not buffered, and atomic only within a chunk.
+            # A write at an offset is atomic only within a chunk, until it has returned or in an accepted file.
             partial_writes = [call for call in attempts if call["start"] < read["end"] and not calls[0]["is_append"]
-                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"])]
+                              and (call["error"] or call["result"] < call["length"] or call["end"] > read["start"]
+                                   or read.get("was_suspect"))]
             self.check_rule("the prefix has whole writes", result["size"] in boundaries or (
                 result["size"] % MIB == 0
                 and any(0 < result["size"] - call["offset"] < call["length"] for call in partial_writes)), read)
-            if closes and read["start"] > closes[0]["end"] and closes[0]["error"] in ("EIO", "ETIMEDOUT", "EDQUOT"):
+            if closes and read["start"] > closes[0]["end"] and closes[0]["error"] in ("EIO", "EDQUOT"):
                 final_sizes.add(result["size"])
                 self.check_rule("failed writes never appear later", len(final_sizes) == 1, read, calls[-4:])
             self.check_rule("a stream never shrinks", all(
@@ -223,7 +229,9 @@ class Checker:
         for read in reads:
             if may_be_suspect(read, read["end"]):
                 continue  # The revival has marked it as suspect, and the audit reads it again after `fsck --accept`.
-            if read["error"] != "ENOENT":
+            if may_be_incomplete(read, read["end"]):
+                self.figures["reads_of_incomplete_files"] += 1
+            elif read["error"] != "ENOENT":
                 self.check_error(read)
             elif read["suffix"] and not calls[0]["error"] and calls[0]["end"] < read["start"]:
                 self.check_rule("a name is visible until its rename", any(

@@ -20,13 +20,13 @@ class PublishRequestsTest : public testing::Test {
   }
   std::uint64_t get_request_count() { return client_.get_router().get_statistics().request_count; }
 
-  // Returns a file whose content is "ab", of which "b" is buffered.
+  // Returns a file whose content is "aaab", of which "b" is buffered.
   InodeId create_buffered_file() {
     const InodeId inode_id = run_task(client_.create({directory_id_, "file"}, {.uid = 7}))->inode_id;
     file_ = *run_task(client_.open_buffered_file(inode_id));
-    EXPECT_TRUE(run_task(file_->write(0, Bytes(std::string("a")))));
-    EXPECT_TRUE(run_task(file_->sync_writes()));
-    EXPECT_EQ(*run_task(file_->try_buffer_write(1, Bytes(std::string("b")))), 1U);
+    for (std::uint64_t offset = 0; offset < 3; ++offset)
+      EXPECT_TRUE(run_task(file_->write(offset, Bytes(std::string("a")))));
+    EXPECT_EQ(*run_task(file_->try_buffer_write(3, Bytes(std::string("b")))), 3U);
     return inode_id;
   }
 
@@ -68,7 +68,7 @@ TEST_F(PublishRequestsTest, BufferedWritesAndTimesTakeOneRequest) {
   EXPECT_EQ(get_request_count(), request_count + 1);
   for (const Result<Attributes>& attributes : {changed, run_task(other_client_.get_attributes(inode_id))}) {
     ASSERT_TRUE(attributes);
-    EXPECT_EQ(attributes->size, 2U);
+    EXPECT_EQ(attributes->size, 4U);
     EXPECT_EQ(attributes->access_time, kRequestedTime - 1);
     EXPECT_EQ(attributes->modification_time, kRequestedTime);
   }
@@ -77,7 +77,7 @@ TEST_F(PublishRequestsTest, BufferedWritesAndTimesTakeOneRequest) {
 TEST_F(PublishRequestsTest, LaterWriteReplacesRequestedTime) {
   const InodeId inode_id = create_buffered_file();
   ASSERT_TRUE(run_task(client_.set_attributes(inode_id, {.modification_time = kRequestedTime})));
-  ASSERT_TRUE(run_task(file_->write(2, Bytes(std::string("c")))));
+  ASSERT_TRUE(run_task(file_->write(4, Bytes(std::string("c")))));
   EXPECT_GT(run_task(other_client_.get_attributes(inode_id))->modification_time, kRequestedTime);
 }
 
@@ -89,7 +89,7 @@ TEST_F(PublishRequestsTest, RefusedTimesKeepBufferedWrites) {
       ErrorCode::kConflict);
   EXPECT_TRUE(run_task(file_->sync_writes()));
   const Result<Attributes> attributes = run_task(other_client_.get_attributes(inode_id));
-  EXPECT_EQ(attributes->size, 2U);
+  EXPECT_EQ(attributes->size, 4U);
   EXPECT_GT(attributes->modification_time, kRequestedTime);
 }
 

@@ -33,32 +33,18 @@ TEST(WritebackErrorsTest, AnErrorOutlivesTheLastHandleUntilItIsReported) {
 
 TEST(WritebackErrorsTest, PublicationFailsUntilAReportOrATruncation) {
   WritebackErrors errors;
-  errors.record_error(kInodeId, ErrorCode::kTimeout);
+  errors.record_lost_stores(kInodeId, ErrorCode::kTimeout);
   for (int attempt = 0; attempt < 2; ++attempt)
     EXPECT_EQ(errors.check_publication(kInodeId).code(), ErrorCode::kIo);
   EXPECT_TRUE(errors.check_publication(kInodeId + 1));
   errors.record_emptied_file(kInodeId);
   EXPECT_TRUE(errors.check_publication(kInodeId));
 
-  errors.record_error(kInodeId, ErrorCode::kTimeout);
+  errors.record_lost_stores(kInodeId, ErrorCode::kTimeout);
   EXPECT_FALSE(errors.check_publication(kInodeId));
   WritebackErrors::Cursor cursor = errors.get_initial_cursor(kInodeId);
   EXPECT_FALSE(errors.take_error(kInodeId, cursor));
   EXPECT_TRUE(errors.check_publication(kInodeId));
-}
-
-TEST(WritebackErrorsTest, OnlyATruncationAfterEveryLossPermitsPublication) {
-  WritebackErrors errors;
-  errors.record_error(kInodeId, ErrorCode::kTimeout, /*base_version=*/20);
-  errors.record_error(kInodeId, ErrorCode::kTimeout, /*base_version=*/10);
-  errors.record_emptied_version(kInodeId, 20);
-  EXPECT_FALSE(errors.check_publication(kInodeId));
-  errors.record_emptied_version(kInodeId, 21);
-  EXPECT_TRUE(errors.check_publication(kInodeId));
-
-  errors.record_error(kInodeId, ErrorCode::kTimeout);
-  errors.record_emptied_version(kInodeId, 22);
-  EXPECT_FALSE(errors.check_publication(kInodeId));
 }
 
 }  // namespace

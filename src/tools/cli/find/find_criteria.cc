@@ -66,6 +66,7 @@ pb::InodeFilter FindCriteria::make_filter(Duration now) const {
   if (max_size) filter.set_max_size(*max_size);
   if (uid) filter.set_uid(*uid);
   if (gid) filter.set_gid(*gid);
+  filter.set_is_incomplete(is_incomplete);
   return filter;
 }
 
@@ -90,6 +91,8 @@ void add_criteria_options(CLI::App& command, FindCriteria& criteria) {
   add_parsed_option(command, "--name", criteria.name_pattern,
                     "A shell pattern for the last component, such as '*.tmp'", parse_name_pattern)
       ->type_name("PATTERN");
+  command.add_flag("--incomplete", criteria.is_incomplete,
+                   "Its writer was lost before it had saved all writes");
 }
 
 }  // namespace shoal

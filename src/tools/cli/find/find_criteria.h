@@ -24,6 +24,7 @@ struct FindCriteria {
   std::optional<std::uint32_t> uid;
   std::optional<std::uint32_t> gid;
   std::optional<std::string> name_pattern;
+  bool is_incomplete = false;
 };
 
 void add_criteria_options(CLI::App& command, FindCriteria& criteria);

@@ -152,6 +152,8 @@ void collect_node_metrics(const StorageServer& server, MetricSnapshot& snapshot)
                      status.replica().group_id());
   snapshot.add_counter("shoal_server_stale_layout_refusals_total", "Requests refused for a stale layout",
                        status.stale_layout_count());
+  snapshot.add_counter("shoal_server_incomplete_files_total",
+                       "Files whose writer was lost with unsaved writes", status.abandoned_tail_count());
   snapshot.add_counter("shoal_server_exported_bytes_total", "Bytes sent to other sets by rebalance",
                        status.exported_bytes());
   snapshot.add_latencies("shoal_server_request_duration_seconds",
