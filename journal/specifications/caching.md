@@ -54,7 +54,7 @@ A mount without open files, locks, working directories or mounts below it sends 
 
 ### Short leases
 
-A short lease has one holder, is never renewed and costs no log entry. It lasts 30 to 130 ms, and ends before another member of
+A short lease has one holder, or up to four for a file that they have looked up. It is never renewed and costs no log entry. It lasts 30 to 130 ms, and ends before another member of
 its set can lead.
 
 | Request | Its reply leases |

@@ -140,6 +140,40 @@ void run_private_directory(Simulation& simulation) {
   test.test_bed.verify_convergence();
 }
 
+// Three clients use a file while its creator has the lease. One of them then changes it.
+void run_shared_short_lease(Simulation& simulation) {
+  LeaseTest test(simulation, kNeverWideningThreshold);
+  const std::array readers{test.test_bed.connect_client("first"), test.test_bed.connect_client("second"),
+                           test.test_bed.connect_client("third")};
+  const auto run_operation = [&](const ClientConnection& connection,
+                                 Operation operation) -> const Operation& {
+    return test.test_bed.wait_for_return(test.test_bed.start_operation(connection, std::move(operation)));
+  };
+  constexpr int kFileCount = 40;
+  int cached_count = 0;
+  for (int index = 0; index < kFileCount; ++index) {
+    const Location file{kRootInodeId, std::to_string(index)};
+    const InodeId inode_id = test.create_file(file);
+    const Operation get_attributes{.type = kGetAttributes, .inode_id = inode_id};
+    for (const ClientConnection& reader : readers) {
+      run_operation(reader, {.type = kLookup, .location = file});
+      const std::uint64_t initial_count = reader.client.get_router().get_statistics().request_count;
+      run_operation(reader, get_attributes);
+      cached_count += reader.client.get_router().get_statistics().request_count == initial_count ? 1 : 0;
+    }
+    run_operation(index % 2 == 0 ? test.holder : readers.at(index % readers.size()),
+                  {.type = kChangeMode, .inode_id = inode_id, .permissions = 0700});
+    for (const ClientConnection* connection :
+         {&readers[0], &readers[1], &readers[2], &std::as_const(test.holder)}) {
+      expect_true((run_operation(*connection, get_attributes).attributes.mode & 0777) == 0700,
+                  "a short lease hid the new mode of file {}", index);
+    }
+  }
+  expect_true(cached_count >= 2 * kFileCount, "only {} of {} reads needed no request", cached_count,
+              readers.size() * kFileCount);
+  test.test_bed.verify_convergence();
+}
+
 // Several clients poll a missing name without a request to its owner. One is cut off before the name is
 // created.
 void run_leased_missing_name(Simulation& simulation) {
@@ -194,6 +228,7 @@ void run_leased_missing_name(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{{"short-leases-across-event", run_short_leases_across_event},
                                    {"short-lease-races", run_short_lease_races},
+                                   {"shared-short-lease", run_shared_short_lease},
                                    {"private-directory", run_private_directory},
                                    {"leased-missing-name", run_leased_missing_name}};
 

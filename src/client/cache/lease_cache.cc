@@ -71,8 +71,10 @@ Task<LeaseCache::Answer> LeaseCache::fetch_answer(LeasedRead read, pb::SetReques
   Fetched fetched = co_await fetch(read, std::move(request), uses_proxy);
   pb::SetResponse& response = fetched.reply.response;
   history.record_answer(read, response.outcome(), response.is_shared());
-  co_return Answer{std::move(*response.mutable_outcome()), response.is_proxied() && response.has_lease(),
-                   std::move(fetched.lease)};
+  Answer answer{std::move(*response.mutable_outcome()), response.is_proxied() && response.has_lease(),
+                std::move(fetched.lease)};
+  if (response.has_chunk_epoch()) answer.content_reply = std::move(fetched.reply);
+  co_return answer;
 }
 
 Task<LeaseCache::Fetched> LeaseCache::fetch(LeasedRead read, pb::SetRequest request, bool uses_proxy) {

@@ -23,6 +23,8 @@ class LeaseCache {
     // Then the outcome of a lookup has no attributes, and the times in that of get_permissions are outdated.
     bool is_cached = false;
     LeaseRef lease;
+    // Without its outcome, if a lookup has returned a file's content.
+    std::optional<SetReply> content_reply = std::nullopt;
   };
 
   LeaseCache(Router& router, LeaseRenewer& renewer, std::uint64_t session_id);

@@ -40,7 +40,10 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
       request.clear_wants_short_lease();
     }
     const Slot slot = get_entry_slot(request.lookup());
-    auto [outcome, is_cached, entry_lease] = co_await session.leases.read(slot, std::move(request));
+    const std::uint64_t watch_sequence =
+        purpose == LookupPurpose::kAny ? session.watches.add_lookup_interest(request) : 0;
+    auto [outcome, is_cached, entry_lease, content_reply] =
+        co_await session.leases.read(slot, std::move(request));
     if (get_error_code(outcome) == ErrorCode::kDirectoryIsWide) {
       session.record_wide_directory(location.directory_id);
       continue;
@@ -49,6 +52,7 @@ Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location
       outcome.clear_attributes();
     } else {
       session.short_leases.record_lookup(location, outcome, start);
+      session.watches.record_lookup(watch_sequence, outcome.attributes(), content_reply);
       if (get_error_code(outcome) == ErrorCode::kNotFound) count_missing_name(session, location.directory_id);
       if (outcome.has_entry() && purpose != LookupPurpose::kRemoval)
         session.walks.count_fetched_entry(location);

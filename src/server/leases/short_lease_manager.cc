@@ -20,6 +20,9 @@ constexpr Duration kRecallBackoff = 1s;
 constexpr Duration kMaxDirectoryAge = 1s;
 // A walk takes no lease on a directory that is being filled, since the recall would end its writer's leases.
 constexpr Duration kMinWalkedDirectoryAge = 250ms;
+// Other sessions often read a file while its writer still has the lease. Each holder costs a change one
+// recall.
+constexpr std::size_t kMaxFileHolderCount = 4;
 constexpr Duration kRemovalPeriod = 250ms;
 
 bool is_widening_name(const SetState& state, const pb::EntryName& name) {
@@ -76,7 +79,7 @@ ShortLeaseManager::Change::~Change() {
 
 bool ShortLeaseManager::Change::has_conflicts() const {
   return std::ranges::any_of(
-      keys_, [this](ShortLeaseKey key) { return manager_.find_conflict(key, session_id_) != nullptr; });
+      keys_, [this](ShortLeaseKey key) { return manager_.count_conflicts(key, session_id_) != 0; });
 }
 
 bool ShortLeaseManager::Change::is_only_change(ShortLeaseKey key) const {
@@ -178,20 +181,27 @@ bool ShortLeaseManager::try_grant_key(ShortLeaseKey key, const Holder& holder) {
   return true;
 }
 
-bool ShortLeaseManager::may_grant(ShortLeaseKey key, const Holder& holder) {
+bool ShortLeaseManager::may_grant(ShortLeaseKey key, const Holder& holder, std::size_t max_holder_count) {
   if (key == 0 || holder.session_id == 0 || !context_.log.has_leader_lease() ||
       !context_.state.owns(holder.slot) || std::ranges::any_of(drained_slots_, [&](const auto& item) {
         return item.second.contains(holder.slot);
       })) {
     return false;
   }
-  const auto lease = leases_.find(key);
-  return lease == leases_.end() || (context_.loop.now() >= lease->second.next_grant_time &&
-                                    find_conflict(key, holder.session_id) == nullptr);
+  const auto leases = leases_.find(key);
+  const auto is_backing_off = [this](const Lease& lease) {
+    return context_.loop.now() < lease.next_grant_time;
+  };
+  return leases == leases_.end() || (std::ranges::none_of(leases->second, is_backing_off) &&
+                                     count_conflicts(key, holder.session_id) < max_holder_count);
 }
 
 void ShortLeaseManager::add_lease(ShortLeaseKey key, const Holder& holder) {
-  leases_[key] = {.holder = holder, .expiry_time = context_.loop.now() + add_clock_error(kMaxShortLeaseTerm)};
+  LeaseList& leases = leases_[key];
+  const auto is_replaced = [&](const Lease& lease) { return !is_conflict(lease, holder.session_id); };
+  leases.erase(std::remove_if(leases.begin(), leases.end(), is_replaced), leases.end());
+  leases.push_back(
+      {.holder = holder, .expiry_time = context_.loop.now() + add_clock_error(kMaxShortLeaseTerm)});
   if (removal_task_.empty()) removal_task_.spawn(remove_expired_leases());
 }
 
@@ -204,8 +214,8 @@ bool ShortLeaseManager::try_grant_file(const pb::EntryName& name, const pb::Attr
   holder.slot = get_entry_slot(name);
   holder.directory_id = name.directory_id();
   if (!is_short_lease_file(attributes) || is_widening_name(context_.state, name) ||
-      pending_changes_.contains(inode_id) || !may_grant(name_key, holder) ||
-      !may_grant(inode_id, inode_holder)) {
+      pending_changes_.contains(inode_id) || !may_grant(name_key, holder, kMaxFileHolderCount) ||
+      !may_grant(inode_id, inode_holder, kMaxFileHolderCount)) {
     return false;
   }
   add_lease(name_key, holder);
@@ -251,11 +261,26 @@ std::optional<pb::Attributes> ShortLeaseManager::find_directory_attributes(Inode
   return attributes ? *std::move(attributes) : std::nullopt;
 }
 
-ShortLeaseManager::Lease* ShortLeaseManager::find_conflict(ShortLeaseKey key, std::uint64_t session_id) {
-  const auto lease = leases_.find(key);
-  const bool is_conflict = lease != leases_.end() && lease->second.holder.session_id != session_id &&
-                           context_.loop.now() < lease->second.expiry_time;
-  return is_conflict ? &lease->second : nullptr;
+bool ShortLeaseManager::is_conflict(const Lease& lease, std::uint64_t session_id) const {
+  return lease.holder.session_id != session_id && context_.loop.now() < lease.expiry_time;
+}
+
+std::size_t ShortLeaseManager::count_conflicts(ShortLeaseKey key, std::uint64_t session_id) const {
+  const auto leases = leases_.find(key);
+  if (leases == leases_.end()) return 0;
+  return std::ranges::count_if(leases->second,
+                               [&](const Lease& lease) { return is_conflict(lease, session_id); });
+}
+
+void ShortLeaseManager::send_recall(ShortLeaseKey key, Lease& lease) {
+  lease.recall_id = context_.loop.generate_random();
+  lease.next_grant_time = context_.loop.now() + kRecallBackoff;
+  pb::Recall recall;
+  recall.set_session_id(lease.holder.session_id);
+  recall.set_slot(lease.holder.slot);
+  recall.mutable_acknowledgement()->set_short_lease_key(key);
+  recall.mutable_acknowledgement()->set_recall_id(lease.recall_id);
+  transport_.push(lease.holder.connection_id, Service::kClient, encode_message(recall));
 }
 
 // A lost recall is not repeated, since the lease expires about as soon.
@@ -263,18 +288,13 @@ Task<> ShortLeaseManager::recall_leases(ShortLeaseKeys keys, std::uint64_t sessi
   while (is_enforced(SafetyRule::kRecallShortLeases)) {
     MonotonicTime expiry_time;
     for (const ShortLeaseKey key : keys) {
-      Lease* lease = find_conflict(key, session_id);
-      if (lease == nullptr) continue;
-      expiry_time = std::max(expiry_time, lease->expiry_time);
-      if (lease->recall_id != 0) continue;
-      lease->recall_id = context_.loop.generate_random();
-      lease->next_grant_time = context_.loop.now() + kRecallBackoff;
-      pb::Recall recall;
-      recall.set_session_id(lease->holder.session_id);
-      recall.set_slot(lease->holder.slot);
-      recall.mutable_acknowledgement()->set_short_lease_key(key);
-      recall.mutable_acknowledgement()->set_recall_id(lease->recall_id);
-      transport_.push(lease->holder.connection_id, Service::kClient, encode_message(recall));
+      const auto leases = leases_.find(key);
+      if (leases == leases_.end()) continue;
+      for (Lease& lease : leases->second) {
+        if (!is_conflict(lease, session_id)) continue;
+        expiry_time = std::max(expiry_time, lease.expiry_time);
+        if (lease.recall_id == 0) send_recall(key, lease);
+      }
     }
     const MonotonicTime now = context_.loop.now();
     if (expiry_time <= now) break;
@@ -283,12 +303,11 @@ Task<> ShortLeaseManager::recall_leases(ShortLeaseKeys keys, std::uint64_t sessi
 }
 
 void ShortLeaseManager::acknowledge_recall(const pb::RecallAcknowledgement& acknowledgement) {
-  const auto lease = leases_.find(acknowledgement.short_lease_key());
-  if (lease == leases_.end() || lease->second.recall_id == 0 ||
-      lease->second.recall_id != acknowledgement.recall_id()) {
-    return;
-  }
-  lease->second.expiry_time = {};
+  const auto leases = leases_.find(acknowledgement.short_lease_key());
+  if (leases == leases_.end() || acknowledgement.recall_id() == 0) return;
+  auto* const lease = std::ranges::find(leases->second, acknowledgement.recall_id(), &Lease::recall_id);
+  if (lease == leases->second.end()) return;
+  lease->expiry_time = {};
   acknowledged_.notify_all();
 }
 
@@ -296,8 +315,11 @@ ShortLeaseKeys ShortLeaseManager::list_leased_keys(absl::FunctionRef<bool(const 
   ShortLeaseKeys keys;
   if (!is_enforced(SafetyRule::kDrainShortLeases)) return keys;
   const MonotonicTime now = context_.loop.now();
-  for (const auto& [key, lease] : leases_) {
-    if (now < lease.expiry_time && predicate(lease.holder)) keys.push_back(key);
+  const auto is_match = [&](const Lease& lease) {
+    return now < lease.expiry_time && predicate(lease.holder);
+  };
+  for (const auto& [key, leases] : leases_) {
+    if (std::ranges::any_of(leases, is_match)) keys.push_back(key);
   }
   std::ranges::sort(keys);  // The order of a hash map would make a simulation irreproducible.
   return keys;
@@ -322,7 +344,9 @@ Task<> ShortLeaseManager::remove_expired_leases() {
     co_await sleep_for(context_.loop, kRemovalPeriod);
     const MonotonicTime now = context_.loop.now();
     absl::erase_if(leases_, [now](const auto& item) {
-      return std::max(item.second.expiry_time, item.second.next_grant_time) <= now;
+      return std::ranges::all_of(item.second, [now](const Lease& lease) {
+        return std::max(lease.expiry_time, lease.next_grant_time) <= now;
+      });
     });
   }
 }

@@ -1,7 +1,7 @@
 // Short leases answer the reads that a kernel repeats within one system call, or just after its own change.
-// Each has one holder, is never renewed and costs no log entry (journal/short-leases.md). It covers a file's
-// only entry together with its attributes, a narrow directory's attributes and entries, or a missing name
-// that its holder is about to create.
+// Each is never renewed and costs no log entry (journal/short-leases.md). A file can have a few holders, and
+// any other record one. It covers a file's only entry together with its attributes, a narrow directory's
+// attributes and entries, or a missing name that its holder is about to create.
 //
 // Invariants:
 // - While a mutation is being served, no lease on its keys is granted, and it is proposed only after those of
@@ -86,15 +86,19 @@ class ShortLeaseManager {
     MonotonicTime next_grant_time;  // Set by a recall.
   };
 
+  // Each has another session.
+  using LeaseList = absl::InlinedVector<Lease, 1>;
+
   struct PendingChanges {
     std::uint32_t count = 0;
     bool have_overlapped = false;
   };
 
-  // Returns null if the key has no valid lease, or `session_id` holds it.
-  Lease* find_conflict(ShortLeaseKey key, std::uint64_t session_id);
+  [[nodiscard]] bool is_conflict(const Lease& lease, std::uint64_t session_id) const;
+  // Counts the valid leases of other sessions.
+  [[nodiscard]] std::size_t count_conflicts(ShortLeaseKey key, std::uint64_t session_id) const;
   [[nodiscard]] ShortLeaseKeys list_leased_keys(absl::FunctionRef<bool(const Holder&)> predicate) const;
-  bool may_grant(ShortLeaseKey key, const Holder& holder);
+  bool may_grant(ShortLeaseKey key, const Holder& holder, std::size_t max_holder_count = 1);
   bool try_grant_key(ShortLeaseKey key, const Holder& holder);
   void add_lease(ShortLeaseKey key, const Holder& holder);
   // These take the session and the connection from `holder`. The caller checks for pending changes of the
@@ -105,12 +109,13 @@ class ShortLeaseManager {
   bool try_grant_final_name(pb::EntryName name, Holder holder);
   // Returns no value if an intent may change the attributes.
   std::optional<pb::Attributes> find_directory_attributes(InodeId directory_id);
+  void send_recall(ShortLeaseKey key, Lease& lease);
   Task<> remove_expired_leases();
 
   LeaderContext& context_;
   Transport& transport_;
   std::map<Transfer, SlotSet> drained_slots_;
-  absl::flat_hash_map<ShortLeaseKey, Lease> leases_;
+  absl::flat_hash_map<ShortLeaseKey, LeaseList> leases_;
   absl::flat_hash_map<ShortLeaseKey, PendingChanges> pending_changes_;
   Notifier acknowledged_{context_.loop};
   TaskScope removal_task_;

@@ -1,4 +1,5 @@
 // Returns the entry of a name, with its attributes if this set can read them without waiting.
+#include "server/leases/lookup_watch.h"
 #include "server/leases/owner_prefetch.h"
 #include "server/service/operation_list.h"
 #include "server/service/record_reads.h"
@@ -39,6 +40,12 @@ Status read_state(const pb::SetRequest& request, const ReadContext& context) {
                       *context.response.mutable_outcome());
 }
 
+Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
+  SHOAL_CO_TRY(co_await serve_read_with_prefetch(leader, call));
+  if (call.request.has_watch_interest()) co_await add_watch_and_content(leader, call);
+  co_return {};
+}
+
 }  // namespace
 
 constinit const Operation kLookupOperation{
@@ -48,7 +55,7 @@ constinit const Operation kLookupOperation{
     .validate = validate_fields,
     .add_reads = add_reads,
     .read = read_state,
-    .serve = serve_read_with_prefetch,
+    .serve = serve_request,
 };
 
 }  // namespace shoal
