@@ -97,3 +97,4 @@ The mount learns from a LOOKUP that such a caller may work in a directory, or ha
 | **No grants, unless the option `visible_callers` rules such callers out** | Exact. Without the option, each directory of a path costs a request, as in 0.5.0 |
 
 If the mount is killed together with its watchdog, nothing can send a notification. Attribute timeouts end within their lease, and every request fails. Only `fgetxattr` of a cached ACL still answers.
+The same holds after `umount -f`, because Linux 7.3 refuses notifications on an aborted connection. The mount had then acknowledged recalls at once, and `fstat` gave an old mode. It now waits for the timeout.

@@ -16,6 +16,7 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/common/result.h"
@@ -104,7 +105,11 @@ class KernelCaller {
   // the last one. Requires can_prune_nodes.
   Task<bool> prune_nodes(std::vector<std::uint64_t> node_ids);
   // Makes the kernel forget the node's attributes and ACLs, and discard the replies in flight. Never blocks.
-  void invalidate_attributes(std::uint64_t node_id) const;
+  void invalidate_attributes(std::uint64_t node_id) const {
+    std::ignore = try_invalidate_attributes(node_id);
+  }
+  // Returns false if the kernel refuses, as it can once the connection is aborted.
+  [[nodiscard]] bool try_invalidate_attributes(std::uint64_t node_id) const;
   // The same, for the next reply only. It can overtake queued replies, as it can callers that resume late.
   void prevent_reply_caching(std::uint64_t node_id) const;
   // As invalidate_attributes, but also unmaps, writes back and removes the pages in `ranges`.
