@@ -24,6 +24,7 @@ class Follower {
     LogIndex received_index = 0;
     LogIndex acknowledged_index = 0;
     LogIndex leader_commit_index = 0;
+    std::uint64_t batch_bytes = 0;  // Appended since the commit index was last passed to the applier.
     std::optional<LogIndex> rejoin_index;
     LatencyMeter write_latency;
   };
