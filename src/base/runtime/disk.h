@@ -58,7 +58,8 @@ enum class DiskQueue : std::uint8_t {
 struct SyncedWrite {
   std::shared_ptr<File> file;
   std::uint64_t offset = 0;
-  Bytes content;  // Must not change until the write has completed.
+  Bytes content;           // Must not change until the write has completed.
+  bool is_serial = false;  // It serves a single caller, so the event loop may spin for its completion.
 };
 
 using StatusCallback = absl::AnyInvocable<void(Status)>;

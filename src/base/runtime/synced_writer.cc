@@ -37,8 +37,8 @@ void SyncedWriter::start_write(SyncedWrite write, StatusCallback on_complete) {
   on_complete_ = std::move(on_complete);
   const Duration previous_duration = finish_time_ - std::exchange(start_time_, loop_.now());
   // A log that is busy for more than half of the time is serving a concurrent load.
-  allows_spinning_ =
-      previous_duration <= kMaxSpinningWriteDuration && start_time_ - finish_time_ >= previous_duration;
+  allows_spinning_ = remainder_.is_serial && previous_duration <= kMaxSpinningWriteDuration &&
+                     start_time_ - finish_time_ >= previous_duration;
   if (allows_spinning_) loop_.add_expected_completions(1);
   submit_remainder();
 }

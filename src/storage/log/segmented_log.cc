@@ -21,6 +21,9 @@ constexpr Duration kBacklogPollInterval = 1ms;
 // In units of reclaim_interval. The wait is bounded, because the garbage may be in the log itself.
 constexpr int kMaxSpaceWaitIntervalCount = 2;
 constexpr std::uint64_t kRetainedBallastPercent = 95;  // After each kNoSpaceRetryDelay.
+// The frames of a single caller have one entry, and at times a deferred one.
+constexpr double kMaxSerialEntryCount = 2;
+constexpr int kAveragedFrameCount = 16;
 
 std::uint64_t get_cache_charge(const LogEntry& entry) {
   return entry.get_byte_count() + kCachedEntryOverheadBytes;
@@ -218,6 +221,7 @@ Future<Status> SegmentedLog::start_write(const std::shared_ptr<Frame>& frame,
   std::vector<SyncedWrite> writes = encode();
   if (writes.size() > 1)
     return context_.run_on_disk(DiskQueue::kLog, [run_writes, writes] { return run_writes(writes); });
+  writes.front().is_serial = mean_entry_count_ < kMaxSerialEntryCount;
   const Promise<Status> promise(context_.loop);
   context_.disk.submit_synced_write(std::move(writes.front()),
                                     [promise](Status status) { promise.set_value(std::move(status)); });
@@ -229,6 +233,7 @@ void SegmentedLog::finish_frame(Frame frame) {
   allocator_.finish_frame(frame.header.frame_size);
   context_.statistics.logged_bytes += frame.header.frame_size;
   ++context_.statistics.sync_count;
+  mean_entry_count_ += (static_cast<double>(frame.entries.size()) - mean_entry_count_) / kAveragedFrameCount;
   is_last_frame_empty_ = frame.entries.empty();
   has_written_since_tick_ = !is_last_frame_empty_;
   for (const LogEntryPointer& entry : frame.entries) {

@@ -67,6 +67,7 @@ class SegmentedLog {
 
   LogIndex requested_index_ = 0;
   LogIndex first_truncated_index_ = 0;  // The lowest truncation since the frame in flight was collected.
+  double mean_entry_count_ = 0;         // A moving average over the frames.
   bool is_empty_frame_requested_ = false;
   bool is_last_frame_empty_ = false;
   bool has_written_since_tick_ = false;
