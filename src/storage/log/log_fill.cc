@@ -1,9 +1,11 @@
 #include "storage/log/log_fill.h"
 
+#include <endian.h>
+
 #include <algorithm>
 #include <array>
+#include <bit>
 
-#include "base/common/big_endian.h"
 #include "base/common/hash.h"
 #include "base/common/units.h"
 #include "storage/aligned_buffer.h"
@@ -20,14 +22,10 @@ constexpr std::uint64_t kMinRemainingFillBytes = 32 * kKiB;
 using Sector = std::array<char, kSectorSize>;
 
 Sector make_fill_sector(SegmentId segment_id, std::uint64_t offset, std::uint64_t salt) {
-  std::string key;
-  append_big_endian(key, segment_id);
-  append_big_endian(key, offset);
-  std::string word;
-  append_big_endian(word, hash_bytes(key, salt));
-  Sector sector;
-  for (auto* output = sector.begin(); output != sector.end();) output = std::ranges::copy(word, output).out;
-  return sector;
+  const std::array<std::uint64_t, 2> key{htobe64(segment_id), htobe64(offset)};
+  std::array<std::uint64_t, kSectorSize / sizeof(std::uint64_t)> words;
+  words.fill(htobe64(hash_bytes({reinterpret_cast<const char*>(key.data()), sizeof(key)}, salt)));
+  return std::bit_cast<Sector>(words);
 }
 
 bool is_fill_sector(std::string_view input, std::size_t offset, SegmentPosition position,
