@@ -18,6 +18,7 @@ constexpr int kMaxTickCount = 5;
 
 AppendScheduler::AppendScheduler(Node& node, Quorum& quorum)
     : node_(node), quorum_(quorum), timer_(node.loop), send_call_(node.loop, [this] {
+        send_time_ = node_.loop.now();
         // The followers' path is the longer one, so their messages leave before the local write starts.
         send_to_majority();
         if (last_index_ > node_.engine.get_durable_index())

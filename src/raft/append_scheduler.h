@@ -17,6 +17,8 @@ class AppendScheduler {
 
   // With `needs_all_members`, no member waits.
   void release(LogIndex last_index, bool needs_all_members);
+  // When released entries were last sent to a majority and to the disk.
+  [[nodiscard]] MonotonicTime get_send_time() const { return send_time_; }
 
  private:
   void send_to_majority();
@@ -27,6 +29,7 @@ class AppendScheduler {
   Quorum& quorum_;
   LogIndex last_index_ = 0;
   LogIndex last_index_sent_to_all_ = 0;
+  MonotonicTime send_time_ = MonotonicTime::min();
   bool needs_all_members_ = false;
   int tick_count_ = 0;  // 0 while no entry is withheld.
   Timer timer_;

@@ -26,6 +26,7 @@ Proposals::Proposals(Node& node, Quorum& quorum)
     : node_(node),
       released_index_(node.engine.get_last_index()),
       deferral_timer_(node.loop),
+      interval_timer_(node.loop),
       append_scheduler_(node, quorum),
       pacer_(node, quorum) {}
 
@@ -103,8 +104,11 @@ void Proposals::append_or_queue_proposal(Proposal proposal) {
     return;
   }
   append_proposal(std::move(proposal));
-  if (urgency == Urgency::kImmediate) narrow_window_entry_count_ = kNarrowWindowEntryCount;
-  if (urgency != Urgency::kDeferred) {
+  if (urgency == Urgency::kImmediate || urgency == Urgency::kGrouped)
+    narrow_window_entry_count_ = kNarrowWindowEntryCount;
+  if (urgency == Urgency::kGrouped) {
+    flush_after_interval();
+  } else if (urgency != Urgency::kDeferred) {
     flush();
   } else if (!std::exchange(is_deferral_timer_running_, true)) {
     deferral_timer_.start(kMaxDeferral, [this] {
@@ -155,7 +159,16 @@ void Proposals::append_bulk_proposals() {
   }
 }
 
+void Proposals::flush_after_interval() {
+  const MonotonicTime now = node_.loop.now();
+  const MonotonicTime flush_time = append_scheduler_.get_send_time() + node_.options.commit_interval;
+  if (now >= flush_time) return flush();
+  if (!std::exchange(is_interval_timer_running_, true))
+    interval_timer_.start(flush_time - now, [this] { flush(); });
+}
+
 void Proposals::flush() {
+  if (std::exchange(is_interval_timer_running_, false)) interval_timer_.cancel();
   const LogIndex last_index = node_.engine.get_last_index();
   if (std::exchange(released_index_, last_index) == last_index) return;
   commit_meter_.record_release(last_index, node_.loop.now());

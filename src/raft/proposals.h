@@ -1,6 +1,7 @@
 // Appends the leader's proposals to the log and returns their results.
 //
 // Entries are released to the disk and to the followers once per loop iteration, which is the group commit.
+// Those with Urgency::kGrouped also wait for the end of the commit interval.
 // Bulk entries wait for a window, so that only a few MiB are ever ahead of a small entry.
 #pragma once
 
@@ -57,6 +58,7 @@ class Proposals {
   void append_or_queue_proposal(Proposal proposal);
   void append_proposal(Proposal proposal);
   void append_bulk_proposals();
+  void flush_after_interval();
 
   Node& node_;
   LogIndex released_index_;
@@ -70,6 +72,8 @@ class Proposals {
   int narrow_window_entry_count_ = 0;
   bool is_deferral_timer_running_ = false;
   Timer deferral_timer_;
+  bool is_interval_timer_running_ = false;
+  Timer interval_timer_;
   AppendScheduler append_scheduler_;
   CommitMeter commit_meter_;
   RebuildPacer pacer_;

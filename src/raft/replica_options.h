@@ -27,6 +27,9 @@ struct ReplicaOptions {
   // Members beyond a majority get small entries in one batch, up to five times this much later, or sooner
   // once an entry has been uncommitted for this long. 0 sends them at once.
   Duration minority_delay = 4ms;
+  // See Urgency::kGrouped. It exceeds a commit's round trip, so that a caller's next command meets the next
+  // sync.
+  Duration commit_interval = 1500us;
 
   // Proposals fail with kUnavailable while this many bytes wait to be applied.
   std::uint64_t max_pending_bytes = 64 * kMiB;

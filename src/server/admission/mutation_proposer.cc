@@ -30,6 +30,11 @@ auto run_without_unlogged_fields(pb::SetRequest& request, const auto& function) 
 Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> payloads,
                                  pb::SetResponse& response, Urgency urgency, const pb::SetCommand* plan) {
   Mutation mutation(admission_, request, std::move(payloads), plan);
+  // The requests of a batch wait for each other's commits.
+  if (urgency == Urgency::kImmediate && request.has_retry_id() && !mutation.is_batched) {
+    writers_.record_mutation(request.retry_id().session_id(), context_.loop.now());
+    if (writers_.has_many_light_writers()) urgency = Urgency::kGrouped;
+  }
   Status status;
   while (true) {
     if (status) status = co_await admit_mutation(admission_, mutation);

@@ -8,6 +8,7 @@
 
 #include "server/admission/admission_stages.h"
 #include "server/admission/deferred_access_times.h"
+#include "server/admission/writer_meter.h"
 #include "server/data/chunk_rewriter.h"
 
 namespace shoal {
@@ -36,6 +37,7 @@ class MutationProposer {
 
   LeaderContext& context_;
   AdmissionContext admission_;
+  WriterMeter writers_;
   ChunkRewriter chunk_rewriter_{context_, admission_.space_gate};
   DeferredAccessTimes deferred_access_times_{context_, admission_.leases};
 };
