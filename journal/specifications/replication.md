@@ -64,6 +64,7 @@ At each heartbeat the leader compares the voters, itself included. A fault that 
 |---|---|
 | `disk` | The member's longest wait for a sync exceeds 3 times that of the median member, plus 10 ms. Or one disk read of the leader has run for 2 s |
 | `network` | The longest round trip on each of its links exceeds 3 times that between the other members, plus 10 ms. The delay of its own event loop is allowed for |
+| `cpu` | Its event loop was woken later than 3 times the longest delay of another member's timers, plus 40 ms. Time that the loop spends working does not count |
 | `unreachable` | The clients that ask a follower for the leader outnumber the leader's own clients by 2 or more, over 750 ms, and its requests are not [queued](architecture.md#overload). A client is a connection |
 
 A member is *slow* after about 8 such samples, until 20 s after the last. A slow leader hands over to a voter that is not slow, and gets no handover for load or balance for 15 minutes.
@@ -72,7 +73,7 @@ A slow follower gets no handover, and small entries go to the other follower fir
 
 **Limits.**
 
-- `disk` and `network` need all three members up. Two slow members of one set are not found.
+- `disk`, `cpu` and `network` need all three members up. Two slow members of one set are not found.
 - A leader that sends 32 MiB/s or more is never slow for `network`, since its load explains a queue.
 - Delay or loss that only clients see is not found.
 - Large reads still use a slow follower.

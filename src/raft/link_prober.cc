@@ -36,12 +36,13 @@ Task<> LinkProber::run_probes() {
   for (const pb::RaftMember& voter : node_.memberships.get_latest().voters()) {
     if (voter.id() != node_.get_id()) probes.spawn(probe_member(voter, meters[voter.id()]));
   }
-  std::array<Duration, kLoopDelayIntervalCount> loop_delays{};
+  std::array<LoopDelay, kLoopDelayIntervalCount> loop_delays{};
   for (std::size_t index = 0; node_.loop.now() < order_expiry_; ++index) {
-    const Duration loop_delay = co_await measure_loop_delay();
+    const LoopDelay loop_delay = co_await measure_loop_delay();
     loop_delays[index % loop_delays.size()] = loop_delay;
     report_.Clear();
-    report_.set_loop_delay_us(std::ranges::max(loop_delays) / 1us);
+    report_.set_loop_delay_us(std::ranges::max(loop_delays, {}, &LoopDelay::total).total / 1us);
+    report_.set_wakeup_delay_us(std::ranges::max(loop_delays, {}, &LoopDelay::wakeup).wakeup / 1us);
     for (auto& [member_id, meter] : meters) {
       meter.finish_interval(node_.loop.now());
       wire::LinkReport::Link& link = *report_.add_links();
@@ -65,13 +66,21 @@ Task<> LinkProber::probe_member(pb::RaftMember member, LatencyMeter& meter) {
   }
 }
 
-Task<Duration> LinkProber::measure_loop_delay() {
+Duration LinkProber::get_wait_time() const {
+  return node_.options.sample_loop_usage ? node_.options.sample_loop_usage().wait_time : 0s;
+}
+
+// A loop that waits for longer than its timer has got no CPU. Its own work cannot cause that.
+Task<LinkProber::LoopDelay> LinkProber::measure_loop_delay() {
   const MonotonicTime end_time = node_.loop.now() + node_.options.heartbeat_interval - kLoopDelaySamplePeriod;
-  Duration max_delay{};
+  LoopDelay max_delay;
+  Duration wait_time = get_wait_time();
   do {
     const MonotonicTime due_time = node_.loop.now() + kLoopDelaySamplePeriod;
     co_await sleep_for(node_.loop, kLoopDelaySamplePeriod);
-    max_delay = std::max(max_delay, node_.loop.now() - due_time);
+    max_delay.total = std::max(max_delay.total, node_.loop.now() - due_time);
+    const Duration previous_wait_time = std::exchange(wait_time, get_wait_time());
+    max_delay.wakeup = std::max(max_delay.wakeup, wait_time - previous_wait_time - kLoopDelaySamplePeriod);
   } while (node_.loop.now() < end_time);
   co_return max_delay;
 }

@@ -18,10 +18,16 @@ class LinkProber {
   [[nodiscard]] const wire::LinkReport& get_report() const { return report_; }
 
  private:
+  struct LoopDelay {
+    Duration total{};
+    Duration wakeup{};
+  };
+
   Task<> run_probes();
   Task<> probe_member(pb::RaftMember member, LatencyMeter& meter);
-  // Returns the greatest delay of a timer in one heartbeat interval.
-  Task<Duration> measure_loop_delay();
+  // Returns the greatest delays of a timer in one heartbeat interval.
+  Task<LoopDelay> measure_loop_delay();
+  [[nodiscard]] Duration get_wait_time() const;
 
   Node& node_;
   wire::ProbeRate rate_ = wire::PROBE_RATE_NONE;

@@ -10,6 +10,8 @@ namespace {
 // A latency is slow if it exceeds this multiple of the other members' by the margin.
 constexpr int kMinSlowdownFactor = 3;
 constexpr Duration kLatencyMargin = 10ms;
+// The scheduler of a busy host delays single threads by tens of milliseconds.
+constexpr Duration kWakeupMargin = 30ms;
 // Followers may read nothing, so a read of the leader has no reference to be compared with.
 constexpr Duration kHungReadDuration = 2s;
 // Two thirds of the samples must be slow, and at least 8.
@@ -67,7 +69,8 @@ void SlowMemberDetector::handle_tick(bool is_idle) {
   }
   std::erase_if(evidence_,
                 [now](const auto& item) { return item.second.sample_time + kSlowStatusDuration < now; });
-  has_suspect_ = has_network_suspect_ = false;
+  has_suspect_ = has_network_suspect_ = has_cpu_suspect_ = false;
+  const Duration tick_delay = now - previous_tick_time_ - node_.options.get_heartbeat_interval(is_idle);
 
   const ClientTraffic traffic = node_.state_machine.measure_client_traffic();
   const std::vector<Voter> voters = list_voters();
@@ -76,7 +79,8 @@ void SlowMemberDetector::handle_tick(bool is_idle) {
   if (std::ssize(voters) > get_majority(node_.memberships.get_latest().voters_size())) {
     compare_disks(voters);
     compare_links(voters);
-    select_probe_rate(voters, traffic, is_idle);
+    compare_wakeups(voters);
+    select_probe_rate(voters, traffic, is_idle, tick_delay);
   } else {
     probe_rate_ = wire::PROBE_RATE_NONE;
   }
@@ -165,6 +169,21 @@ void SlowMemberDetector::compare_links(const std::vector<Voter>& voters) {
   }
 }
 
+void SlowMemberDetector::compare_wakeups(const std::vector<Voter>& voters) {
+  if (std::ranges::any_of(voters, [](const Voter& voter) { return voter.link_report.links().empty(); }))
+    return;
+  for (const Voter& voter : voters) {
+    Duration max_other_delay{};
+    for (const Voter& other : voters) {
+      if (other.id != voter.id)
+        max_other_delay = std::max<Duration>(max_other_delay, other.link_report.loop_delay_us() * 1us);
+    }
+    const Duration delay = voter.link_report.wakeup_delay_us() * 1us;
+    add_sample(voter.id, pb::SLOW_CAUSE_CPU,
+               get_sample_score(is_slower(delay - kWakeupMargin, max_other_delay)));
+  }
+}
+
 // A searching client probes every member. So the leader's count includes a follower's, unless those clients
 // cannot reach the leader, or it is too busy to read their requests. A handover would move a queue of
 // requests to the successor, and have all of them sent again.
@@ -190,12 +209,13 @@ void SlowMemberDetector::measure_throughput(const ClientTraffic& traffic) {
 
 // Delay shows at the low rate. Loss shows only at the high rate, whose cost a token bucket bounds.
 void SlowMemberDetector::select_probe_rate(const std::vector<Voter>& voters, const ClientTraffic& traffic,
-                                           bool is_idle) {
+                                           bool is_idle, Duration tick_delay) {
   const MonotonicTime now = node_.loop.now();
   const bool has_load = !is_idle || traffic.connection_count > 0;
   const Duration latency =
       has_load ? std::ranges::max_element(voters, {}, &Voter::heartbeat_latency)->heartbeat_latency : 0s;
-  late_tick_count_ = latency > kLatencyMargin ? std::min(late_tick_count_ + 1, kMinLateTickCount) : 0;
+  const bool is_late = latency > kLatencyMargin || (has_load && tick_delay > kWakeupMargin);
+  late_tick_count_ = is_late ? std::min(late_tick_count_ + 1, kMinLateTickCount) : 0;
 
   const bool has_new_search =
       traffic.searching_count > std::exchange(previous_searching_count_, traffic.searching_count) &&
@@ -211,8 +231,9 @@ void SlowMemberDetector::select_probe_rate(const std::vector<Voter>& voters, con
     burst_sample_count_ = kBurstSampleCount;
     burst_expiry_ = now + kBurstTimeout;
   }
-  probe_rate_ = late_tick_count_ == kMinLateTickCount || has_network_suspect_ ? wire::PROBE_RATE_LOW
-                                                                              : wire::PROBE_RATE_NONE;
+  probe_rate_ = late_tick_count_ == kMinLateTickCount || has_network_suspect_ || has_cpu_suspect_
+                    ? wire::PROBE_RATE_LOW
+                    : wire::PROBE_RATE_NONE;
   if (starts_burst || is_burst_running) probe_rate_ = wire::PROBE_RATE_HIGH;
 }
 
@@ -223,6 +244,7 @@ void SlowMemberDetector::add_sample(MemberId member_id, pb::SlowCause cause, int
   // Probes continue until the score has decided either way. Restarting them takes a lost heartbeat.
   const bool is_undecided = evidence.score > 0 && evidence.score < kConfirmationScore;
   has_network_suspect_ |= is_undecided && cause == pb::SLOW_CAUSE_NETWORK;
+  has_cpu_suspect_ |= is_undecided && cause == pb::SLOW_CAUSE_CPU;
   if (score < 0) return;
   has_suspect_ |= is_undecided;
   if (is_undecided) return;
@@ -235,10 +257,10 @@ pb::SlowCause SlowMemberDetector::get_own_cause(Duration max_age) const {
   return find_cause(node_.get_id(), max_age);
 }
 
-// A slow network can also cause the other two.
+// Each cause can also produce the later ones.
 pb::SlowCause SlowMemberDetector::find_cause(MemberId member_id, Duration max_age) const {
   for (const pb::SlowCause cause :
-       {pb::SLOW_CAUSE_NETWORK, pb::SLOW_CAUSE_DISK, pb::SLOW_CAUSE_UNREACHABLE}) {
+       {pb::SLOW_CAUSE_CPU, pb::SLOW_CAUSE_NETWORK, pb::SLOW_CAUSE_DISK, pb::SLOW_CAUSE_UNREACHABLE}) {
     const auto found = evidence_.find({member_id, cause});
     if (found != evidence_.end() && node_.loop.now() < found->second.confirmation_time + max_age)
       return cause;

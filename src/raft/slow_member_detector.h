@@ -1,4 +1,4 @@
-// Finds the voters, the leader included, whose disk or network is much slower than that of the others
+// Finds the voters, the leader included, whose disk, network or CPU is much slower than that of the others
 // (journal/slow-members.md). Every rule but that for a hung read compares members, so a fault that they all
 // share marks none. No safety property depends on the result.
 #pragma once
@@ -47,9 +47,11 @@ class SlowMemberDetector {
   void compare_disks(const std::vector<Voter>& voters);
   bool detect_hung_read();
   void compare_links(const std::vector<Voter>& voters);
+  void compare_wakeups(const std::vector<Voter>& voters);
   void compare_client_counts(const ClientTraffic& traffic);
   void measure_throughput(const ClientTraffic& traffic);
-  void select_probe_rate(const std::vector<Voter>& voters, const ClientTraffic& traffic, bool is_idle);
+  void select_probe_rate(const std::vector<Voter>& voters, const ClientTraffic& traffic, bool is_idle,
+                         Duration tick_delay);
   void add_sample(MemberId member_id, pb::SlowCause cause, int score);
   [[nodiscard]] pb::SlowCause find_cause(MemberId member_id, Duration max_age) const;
 
@@ -61,6 +63,7 @@ class SlowMemberDetector {
   // In this tick, a member had a slow sample for a cause that is not confirmed.
   bool has_suspect_ = false;
   bool has_network_suspect_ = false;  // In this tick, a sample has left a member's network score undecided.
+  bool has_cpu_suspect_ = false;      // Likewise.
 
   std::uint64_t oldest_read_id_ = 0;
   MonotonicTime oldest_read_time_;  // When that read was first seen to be the oldest.
@@ -70,7 +73,7 @@ class SlowMemberDetector {
   bool has_high_throughput_ = false;
 
   wire::ProbeRate probe_rate_ = wire::PROBE_RATE_NONE;
-  int late_tick_count_ = 0;     // Consecutive ticks with a late heartbeat reply.
+  int late_tick_count_ = 0;     // Consecutive ticks that were late, or had a late heartbeat reply.
   int burst_sample_count_ = 0;  // Remaining in the current burst of probes.
   MonotonicTime burst_expiry_;
   std::uint32_t previous_searching_count_ = 0;
