@@ -65,6 +65,8 @@ add_shoal_module(c_api shoal_posix shoal_settings)
 add_shoal_module(tools/bench shoal_c_api shoal_client shoal_settings nlohmann_json::nlohmann_json)
 add_shoal_module(tools/cli shoal_fsck shoal_bench shoal_config shoal_mount shoal_metrics shoal_server shoal_tree CLI11::CLI11)
 
+include(cmake/profile.cmake)
+
 set_source_files_properties(src/base/common/version.cc PROPERTIES COMPILE_DEFINITIONS SHOAL_VERSION="${PROJECT_VERSION}")
 
 # The client build (cmake/client.cmake) links the same object.

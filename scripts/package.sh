@@ -6,10 +6,10 @@ set -euo pipefail
 source "$(dirname "${BASH_SOURCE[0]}")/lib/common.sh"
 
 install_packages build package
-build_targets shoal libshoal client_executable archive_launcher
+"$REPOSITORY_ROOT/scripts/build-optimized.sh" client_executable archive_launcher
 rm -rf "$BUILD_DIRECTORY/package"
 umask 022
-cpack=(cpack --config "$BUILD_DIRECTORY/CPackConfig.cmake" -B "$BUILD_DIRECTORY/package")
+cpack=(cpack --config "$REPOSITORY_ROOT/build-optimized/CPackConfig.cmake" -B "$BUILD_DIRECTORY/package")
 "${cpack[@]}"
 "${cpack[@]}" -D SHOAL_PACKAGE=client
 "${cpack[@]}" -D SHOAL_PACKAGE=archive -G TGZ
