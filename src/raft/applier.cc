@@ -1,5 +1,6 @@
 #include "raft/applier.h"
 
+#include "base/runtime/iteration_end.h"
 #include "raft/divergence.h"
 #include "raft/node.h"
 
@@ -51,16 +52,29 @@ bool Applier::should_replicate_first() const {
 }
 
 void Applier::apply_entries() {
-  if (!continuation_.empty()) return;
+  if (!continuation_.empty() || !has_applicable_entry()) return;
+  if (should_replicate_first()) {
+    continuation_.spawn(node_.leader ? apply_after_replication() : continue_later());
+  } else if (!apply_cached_entries()) {
+    continuation_.spawn(continue_later());
+  }
+}
+
+bool Applier::apply_cached_entries() {
   for (int entry_count = 0; has_applicable_entry(); ++entry_count) {
     const LogEntryPointer entry = node_.engine.find_cached_entry(get_applied_index() + 1);
-    if (!entry || entry_count == kMaxBatchEntryCount || should_replicate_first() ||
-        node_.engine.has_write_backlog()) {
-      continuation_.spawn(continue_later());
-      return;
-    }
+    if (!entry || entry_count == kMaxBatchEntryCount || node_.engine.has_write_backlog()) return false;
     apply_entry(*entry);
   }
+  return true;
+}
+
+// The replies leave in this iteration. The next one would first serve all new requests.
+Task<> Applier::apply_after_replication() {
+  // AppendScheduler runs in the first round of deferred callbacks, and its messages and write in the second.
+  co_await wait_for_iteration_end(node_.loop);
+  co_await wait_for_iteration_end(node_.loop);
+  if (!apply_cached_entries()) co_await continue_later();
 }
 
 // A backlog gets as much time as the rest of the loop's iteration took. With a fixed batch, the requests of

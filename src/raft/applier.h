@@ -30,7 +30,10 @@ class Applier {
  private:
   [[nodiscard]] bool has_applicable_entry() const;
   [[nodiscard]] bool should_replicate_first() const;
+  // Returns false if an applicable entry remains.
+  bool apply_cached_entries();
   void apply_entry(const LogEntry& entry);
+  Task<> apply_after_replication();
   Task<> continue_later();
 
   Node& node_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <limits>
+
+#include "base/runtime/iteration_end.h"
 #include "storage/space/emergency_ballast.h"
 #include "storage/space/space_monitor.h"
 
@@ -27,12 +29,6 @@ constexpr int kAveragedFrameCount = 16;
 
 std::uint64_t get_cache_charge(const LogEntry& entry) {
   return entry.get_byte_count() + kCachedEntryOverheadBytes;
-}
-
-Future<bool> wait_for_iteration_end(EventLoop& loop) {
-  const Promise<bool> reached(loop);
-  loop.defer([reached] { reached.set_value(true); });
-  return reached.get_future();
 }
 
 Result<std::vector<LogEntryPointer>> read_run(SegmentFiles& files, const LogRun& run, std::uint64_t salt) {
