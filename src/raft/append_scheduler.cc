@@ -6,12 +6,15 @@
 #include <tuple>
 
 #include "raft/node.h"
+#include "base/common/prototype_option.h"
+#include "base/common/prototype_trace.h"
 
 namespace shoal::raft {
 namespace {
 
 // While the majority keeps up, the minority's batch waits for this many entries or ticks of minority_delay.
 constexpr LogIndex kMinorityBatchEntryCount = 192;
+const bool kSendsToAll = get_prototype_option("ALL") != 0;
 constexpr int kMaxTickCount = 5;
 
 }  // namespace
@@ -41,7 +44,7 @@ void AppendScheduler::send_to_majority() {
   }
   const std::size_t needed_count = voter_count / 2;
   if (std::exchange(needs_all_members_, false) || voters.size() <= needed_count ||
-      node_.options.minority_delay == 0s) {
+      kSendsToAll) {
     return send_to_all();
   }
   std::ranges::sort(voters, std::greater(), [](const RemoteMember* voter) {

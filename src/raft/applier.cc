@@ -1,5 +1,6 @@
 #include "raft/applier.h"
 
+#include "base/common/prototype_option.h"
 #include "base/runtime/iteration_end.h"
 #include "raft/divergence.h"
 #include "raft/node.h"
@@ -7,6 +8,7 @@
 namespace shoal::raft {
 namespace {
 
+const bool kAppliesEarly = get_prototype_option("EARLY") != 0;
 constexpr int kMaxBatchEntryCount = 1024;
 constexpr std::uint64_t kReadBytes = 256 * kKiB;
 // Well below the election timeout, since heartbeats wait meanwhile.
@@ -54,7 +56,7 @@ bool Applier::should_replicate_first() const {
 void Applier::apply_entries() {
   if (!continuation_.empty() || !has_applicable_entry()) return;
   if (should_replicate_first()) {
-    continuation_.spawn(node_.leader ? apply_after_replication() : continue_later());
+    continuation_.spawn(node_.leader && kAppliesEarly ? apply_after_replication() : continue_later());
   } else if (!apply_cached_entries()) {
     continuation_.spawn(continue_later());
   }

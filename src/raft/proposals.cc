@@ -2,10 +2,13 @@
 
 #include "base/common/safety_rule.h"
 #include "raft/node.h"
+#include "base/common/prototype_option.h"
+#include "base/common/prototype_trace.h"
 
 namespace shoal::raft {
 namespace {
 
+const Duration kInterval = get_prototype_option("INTERVAL") * 1us;
 constexpr Duration kMaxDeferral = 200ms;
 constexpr std::uint64_t kMinBulkBytes = 64 * kKiB;
 // The narrow window applies to the next few bulk entries after each urgent small entry.
@@ -133,6 +136,8 @@ LogIndex Proposals::append_entry(std::shared_ptr<LogEntry> entry) {
 
 void Proposals::append_proposal(Proposal proposal) {
   proposal.index = append_entry(std::move(proposal.entry));
+  trace.record(kAppended, proposal.index);
+  trace.is_urgent[proposal.index % 65536] = proposal.urgency != Urgency::kDeferred;
   appended_.push_back(std::move(proposal));
 }
 
@@ -161,7 +166,7 @@ void Proposals::append_bulk_proposals() {
 
 void Proposals::flush_after_interval() {
   const MonotonicTime now = node_.loop.now();
-  const MonotonicTime flush_time = append_scheduler_.get_send_time() + node_.options.commit_interval;
+  const MonotonicTime flush_time = append_scheduler_.get_send_time() + kInterval;
   if (now >= flush_time) return flush();
   if (!std::exchange(is_interval_timer_running_, true))
     interval_timer_.start(flush_time - now, [this] { flush(); });
@@ -183,6 +188,7 @@ void Proposals::handle_applied_entry(LogIndex index, std::any result) {
   const std::uint64_t byte_count = appended_.front().byte_count;
   appended_.front().promise.set_value(std::move(result));
   appended_.pop_front();
+  trace.finish(index);
   SHOAL_CHECK(pending_bytes_ >= byte_count, "every proposal is counted: pending_bytes={} byte_count={}",
               pending_bytes_, byte_count);
   pending_bytes_ -= byte_count;

@@ -7,6 +7,8 @@
 #include <cerrno>
 
 #include "base/runtime/local_file.h"
+#include "base/common/prototype_option.h"
+#include "base/common/prototype_trace.h"
 
 namespace shoal {
 namespace {
@@ -39,6 +41,12 @@ void SyncedWriter::start_write(SyncedWrite write, StatusCallback on_complete) {
   // A log that is busy for more than half of the time is serving a concurrent load.
   allows_spinning_ = remainder_.is_serial && previous_duration <= kMaxSpinningWriteDuration &&
                      start_time_ - finish_time_ >= previous_duration;
+  // 0: as in 0.5.0. 1: for single entries. 2: never. 3: always.
+  static const std::int64_t kSpin = get_prototype_option("SPIN");
+  if (kSpin == 0) allows_spinning_ = previous_duration <= kMaxSpinningWriteDuration && start_time_ - finish_time_ >= previous_duration;
+  if (kSpin >= 2) allows_spinning_ = kSpin == 3;
+  // 4: also while the log is busy.
+  if (kSpin == 4) allows_spinning_ = previous_duration <= kMaxSpinningWriteDuration && (remainder_.is_serial || start_time_ - finish_time_ < previous_duration);
   if (allows_spinning_) loop_.add_expected_completions(1);
   submit_remainder();
 }

@@ -6,6 +6,8 @@
 #include "base/runtime/iteration_end.h"
 #include "storage/space/emergency_ballast.h"
 #include "storage/space/space_monitor.h"
+#include "base/common/prototype_option.h"
+#include "base/common/prototype_trace.h"
 
 namespace shoal::storage {
 namespace {
@@ -149,6 +151,7 @@ Frame SegmentedLog::collect_frame() {
   }
   first_truncated_index_ = std::numeric_limits<LogIndex>::max();
   is_empty_frame_requested_ = false;
+  trace.record(kFrameStarted, frame.header.first_index + frame.entries.size() - 1);
   return frame;
 }
 
@@ -238,6 +241,7 @@ void SegmentedLog::finish_frame(Frame frame) {
   directory_.add_frame(std::move(frame));
   if (first_truncated_index_ <= directory_.get_last_index())
     directory_.truncate_suffix(first_truncated_index_);
+  trace.record(kSynced, directory_.get_last_index());
   on_frame_();
   if (directory_.get_last_index() > previous_durable_index && context_.callbacks.on_durable &&
       !context_.has_failed) {
