@@ -6,6 +6,19 @@ In the batch on 400 servers, `ping` was 4.6 of 13 requests for an operation. [Ea
 
 M: measured. C: computed. S: read from the source. No change here has run at full size.
 
+## The result
+
+The batch of `scripts/scale.sh time-profile`: 400 servers, 12,000 sessions and 120,000 operations, on an idle machine with 32 cores. M, the commits before and after alternately, without an error.
+
+| | Before | After |
+|---|---|---|
+| Seconds | 23.4, 22.8, 20.9 | 17.9, 16.6, 17.4 |
+| `ping` for an operation | 4.0, 4.6, 4.3 | 1.1, 1.0, 1.1 |
+| Servers' CPU for an operation, ms | 5.3, 5.1, 4.7 | 3.9, 3.7, 3.8 |
+| p99, s | 9.0, 8.7, 7.2 | 5.4, 4.5, 5.1 |
+
+The changes were not timed one by one. The remaining pings were not traced. They include the long polls, and the two with which a transaction across sets first checks that both can commit, if they have not answered within 0.5 s (S).
+
 ## The reactions (S)
 
 | To | Release 0.5.0 | Now |
@@ -76,6 +89,12 @@ A server with 20,000 descriptors takes 15,904 client connections. 12,000 mounts 
 Occasional content now shares the default connection: a mount must send a server over 0.4 calls a second to get another. Until then, up to 4 MiB can precede a small request.
 
 That only makes the limit rare. The rule is that a further connection declares itself as auxiliary. The server declines it above 7/8 of the limit, and closes one whenever a default connection needs its descriptor.
+
+M, one or two runs at a load average of 100: 283 clients read files of 4 MiB from servers with 2,000 descriptors, which take 375 client connections. That is the ratio of 12,000 to 15,904.
+Release 0.5.0 refused clients, and stalled for 9.0 s. Now no client is refused, and the longest stalls were 2.5 and 1.1 s. Without a limit, a server had up to 572 sockets before and 443 after.
+
+`scripts/scale.sh connections rate=1200` holds 12,028 connections within 20,000 descriptors, before and after. On that busy machine, its killed leader stalled calls for 1.4 s in release 0.5.0, and now for 1.5 s and, with a second election, 2.5 s.
+So few runs neither show nor exclude a cost. The throughput of large files was not measured again.
 
 ## Growth
 
