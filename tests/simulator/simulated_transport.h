@@ -24,6 +24,9 @@ class SimulatedTransport final : public Transport, private AdmissionControllerOw
   void push(ConnectionId connection_id, Service service, Message message) override;
   void set_handler(Service service, Handler handler) override;
   void set_disconnect_handler(DisconnectHandler handler) override { on_disconnect_ = std::move(handler); }
+  [[nodiscard]] std::optional<ConnectionInfo> describe_connection(ConnectionId connection_id) const override {
+    return accepted_connections_.contains(connection_id) ? std::optional(ConnectionInfo()) : std::nullopt;
+  }
   Future<bool> admit_reply(const Peer& peer, std::size_t size) override;
   bool try_defer_reply(const Peer& peer, const Promise<bool>& is_due) override;
   [[nodiscard]] AdmissionStatistics get_admission_statistics() const override;

@@ -34,7 +34,8 @@ Task<> MoveAnnouncer::announce_move(pb::DirectoryMove move, std::uint64_t sender
   for (auto watch = watches_.lower_bound({move.directory_id(), 0});
        watch != watches_.end() && watch->first.first == move.directory_id(); ++watch) {
     const std::uint64_t session_id = watch->first.second;
-    if (session_id == sender_id) continue;
+    // No announcement reaches a closed connection, as that of a mount that has ended.
+    if (session_id == sender_id || !transport_.describe_connection(watch->second.connection_id)) continue;
     recall.set_session_id(session_id);
     transport_.push(watch->second.connection_id, Service::kClient, encode_message(recall));
     if (silent_sessions_.find(session_id) == nullptr) awaited_ids.insert(session_id);
