@@ -6,17 +6,17 @@ A client answers from a cache only under a lease. The log names the holders, so 
 
 | Lease | Covers | Asked for | Term | Another client's change |
 |---|---|---|---|---|
-| Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [busy or has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use within 2 s | 0.58 s | Recalls it first |
-| Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | 0.58 s | Recalls it first |
+| Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [busy or has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use | The [session](#sessions)'s | Recalls it first |
+| Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | The session's, for at most 9 s unless it is shared | Recalls it first |
 | [Watch](page-cache.md#watches) | An open file's pages and size in the kernel | At `open` | 2.4 s | Returns once the holder has applied it |
 | Write | Buffered writes of a file's only watcher | With the write that opens a tail. The commit that closes the tail ends it | The watch's | Recalls it first, as does a read, `stat` or `open` |
 
 [Short leases](#short-leases) are not logged, and end before another member can lead. Popular records are leased through [proxies](#lease-proxies).
 
-A client counts a term from when it sent the request, and a server waits 1.2 terms. One request renews all read leases of a set, while they are in use.
+A client counts a term from when it sent the request, and a server waits 1.2 terms. One request renews all its read leases, while any is in use.
 One [heartbeat](#heartbeats) a second renews all watches. `src/protocol/lease_terms.h` has the durations and their relations.
 
-A record whose lease was just recalled is not leased again for 1 s. A set gives read leases on at most 65,536 records, each to at most 64 clients.
+A record whose lease was just recalled is not leased again for 1 s. A set gives read leases on at most 65,536 records, each to at most 16 clients. Further ones use their proxies.
 
 A mount's kernel caches [directory names](#names-and-attributes-in-the-kernel) and [pages](../../docs/page-cache.md) under the same leases.
 
@@ -27,10 +27,10 @@ A mount's kernel caches [directory names](#names-and-attributes-in-the-kernel) a
 | A holder dies or is cut off | A conflicting call waits at most 1.2 terms. The holder stops answering from its cache before that |
 | The holder of a write lease is silent | The leader recalls the lease once its watch has expired, also without a conflict. It revokes it when the holder has been silent for 12 s, and for at least 4.8 s of the recall. The tail is then abandoned, and the file is incomplete until the holder saves its writes. The silence is logged, so a new leader waits only for the rest, and at least 1.2 terms |
 | It renews the lease, but cannot save its writes | It answers each recall with the owners of its buffered chunks that it cannot reach. The lease is revoked once another such set has answered the leader for 12 s without a long queue. That time is logged too. Otherwise the call waits |
-| Planned stop, [handover](replication.md#handover-and-placement) or slot handoff | A change recalls the holders that the log names. It waits 1.2 terms from the takeover only for one that does not answer, or has ended within the last 15 s |
+| Planned stop, [handover](replication.md#handover-and-placement) or slot handoff | Read leases stay. A change recalls the holders that the log names. It waits 1.2 terms from the takeover only for a watcher that does not answer, or has ended within the last 15 s |
 | Failover | The same. A write or truncation also waits until 0.96 s after the election, because a watch is unlogged for its first 0.2 s. That excludes a file created since, and one that a mount has created or written and still has open |
 
-A holder tells every member of a set which connection is its own, every 10 s while it renews leases there. A successor without that reaches it at its next request.
+A holder tells every member of a set which connection is its own, every 10 s while it renews its session or a watch there. A successor without that reaches it at its next request.
 
 ## Server requests of a mount
 
@@ -126,37 +126,55 @@ These are not prefetched, and cost one or two requests each:
 
 ## Lease proxies
 
-A set does not serve every client that uses its popular records. It leases them to the leaders of the sets, which act as
-*proxies*. Each client gets its leases on such records from one proxy, and renews all of them with one request.
+Each client has one *session*, at the leader of one set: its *proxy*. Every read lease of the client depends on that session, whichever set has granted it.
 
 ```
- owner ── one lease for each set, 4 s or more ──▶ proxy ── one lease for each client ──▶ client
+ owner ── coverage of its slots, 4 s or more; recalls ──▶ proxy ── session; invalidation log ──▶ client
 ```
 
-A client's term is 0.58 s for names and for a directory's times and listing, and 1.25 s for files and a directory's permissions.
+A set does not serve every client that uses its popular records. It leases them to the proxies, which pass them on.
+A directory's records become *shared* in this way once they have had 4 distinct readers. A file's name and attributes do once their reader has changed 8 times, and with them up to 1 MiB of content.
+A record stays shared until it changes.
 
-A shared path costs a client one request after a pause of any length, and 2 to 3 renewals a second while it is in use. An idle client sends none.
-If its proxy does not know the path either, each component costs one or two.
+A client's proxy is the owner of a slot that its id selects. If that slot moves, the client follows it after 30 to 90 s, which empties its cache.
 
-A directory's records become *shared*, and are leased through proxies, once they have had 4 distinct readers, or one client reads them again after 2 s.
-A file's name and attributes do once their reader has changed 8 times, and with them up to 1 MiB of content. A record stays shared until it changes.
-A client's proxy is the owner of a slot that its id selects, so growth changes it only for the clients whose slot moves.
+### Sessions
+
+A lease is usable for one term after the sending of the session's last renewal. That term is 0.58 s, or 1.25 s for a file or a directory's permissions that the proxy has passed on.
+A known path costs a client one request after a pause of up to an hour, and 2 to 3 renewals a second while it is in use. An idle client sends none.
+A proxy logs its sessions, so the first renewal after a pause of 5 to 10 s waits for a commit.
+
+**Invariant: a record that a client may use under a lease is the committed one.**
+
+| Rule | | Class |
+|---|---|---|
+| O1 | An owner logs a holder in the record's *mark* before the grant: a session with its proxy, or all proxies | `LeaseManager` |
+| O2 | A record with a pending change gets no grant. The change's entry removes the mark, unless the slot has moved since the recall | |
+| O3 | Marks move with their slot. A failover or a move recalls nothing | |
+| O4 | A proxy renews its *coverage* at every set, for the slots that the set then owns. An owner waits for a silent proxy for 1.2 coverage terms from the latest of its last renewal before the recall, the takeover and an acquisition of slots. A renewal's reply carries the pending recalls | `CoverageLedger` |
+| P1 | Before it renews a session, grants a lease or extends its coverage, a proxy invalidates each slot whose coverage would end before a session's term. It does so again when that coverage returns | `SlotCoverage` |
+| P2 | A proxy appends each recall to the numbered *invalidation log* of each holder. A renewal's reply has all entries after the session's position, or else a gap or a new epoch | `SessionTable` |
+| P3 | A recall waits for each holder until it has acknowledged that position, or its term as of the entry has ended. It also waits for earlier entries of the record | |
+| P4 | A session is logged before its first reply, and forgotten only after its expiry. For one term, a new leader waits for the logged sessions until each has acknowledged its new epoch | |
+| M1 | A gap, a new epoch or another proxy ends all leases. A reply brings a new epoch only if its request followed the start of the present one | `SessionLeases` |
+| M2 | A term counts from the sending. A position is acknowledged only after the recall hooks of all earlier entries | |
+| M3 | A client or proxy discards a grant if its slot is uncovered, or its record or slot was invalidated since the request | `LeaseTable` |
+| R1 | Only a confirmed leader renews a session or a coverage, or acknowledges a recall. A recovery ends all coverage | |
+
+The *coverage term* is 4 s for up to 32 sets, 5 s for 64, 7 s for 128 and 11 s for 256. It is logged, moves with the slots and never decreases.
+From its first session on, a proxy renews 3 s or half a term before the end, also while the volume is idle. A leader thus gets at most about 50 renewals a second.
 
 ### Changes and failures
 
-Before a change, the owner recalls the record from the proxies that hold it. Each recalls it from its clients, and then
-acknowledges. An idle client is not waited for: the reply to its next renewal carries the recall.
-A proxy logs its clients, so the first lease after a pause of 5 to 10 s waits for a commit.
+Before a change, the owner recalls the record from the proxies of its holders. Each pushes the entry to those sessions, and acknowledges after their next renewal.
+An idle client is not waited for: the reply to its next renewal has the entry.
 
-The *proxy term* is 3 s and a renewal period. That is 1 s for up to 32 sets, and doubles with their number, so the term is 11 s for 129 to 256 sets.
-A proxy renews at each owner 3 s before the term ends, also while the volume is idle. A leader thus gets at most 32 renewals a second.
-
-| Event | Changes to shared records | Reads |
+| Event | Changes to leased records | Reads |
 |---|---|---|
-| A client dies, is cut off or is unmounted. A library client that disconnects causes no delay | Those that it holds wait up to 1.2 client terms: 0.7 or 1.5 s. A rename of a directory that it uses waits [1 s more](posix.md#moved-directories) | |
-| A proxy's leader fails or stops | The successor passes recalls to all logged clients. If one is silent, changes wait until 0.7 or 1.5 s after the takeover | Clients read their paths again. After 0.25 s without a leader they ask the owner, and use another proxy for 30 s |
-| An owner's leader fails, or its slot moves | No wait for a term: the successor recalls from every set | Clients read these records again from their proxies |
-| A whole set is down, or cut off from an owner | Those that it holds wait up to 1.2 proxy terms after its last renewal: 4.8 s with 32 sets, and 13.2 s with 256. After a change of leader or an acquisition of slots, that time counts from then. A change that was waiting waits only for the rest, and up to 0.25 s more | As for a failed leader |
+| A client dies, is cut off or is unmounted. A library client that disconnects causes no delay | Those that it holds wait up to 1.2 terms: 0.7 or 1.5 s. A rename of a directory that it uses waits [1 s more](posix.md#moved-directories), unless its connection is closed | |
+| A proxy's leader fails or stops | They wait for the election. If a logged session is silent, its own and the shared records wait until 0.7 or 1.5 s after the takeover | Its clients lose their leases. After 0.25 s without a leader they ask the owners, and after 2 s they change the proxy for at least 30 s |
+| An owner's leader fails, or its slot moves | No wait for a term. The successor recalls a shared record from every set | No lease ends |
+| A whole set is down, or cut off from an owner | Those that it or its clients hold wait up to 1.2 coverage terms after its last renewal: 4.8 s with 32 sets, and 13.2 s with 256. After a change of leader or an acquisition of slots, that time counts from then. A change that was waiting waits only for the rest, and up to 0.25 s more | As for a failed leader |
 
 If a proxy has not answered a read after 0.25 s, the client pings the owner, with one ping in flight for all such reads.
 It reads at the owner two round trips after a quick answer, and [later after a slow one](architecture.md#overload), so a slow owner does not get every client's reads.
@@ -170,17 +188,18 @@ An unlinked file that was shared is freed only after its whole [grace period](sp
 A mount with open files on several sets renews all their [watches](page-cache.md#watches) and handles with one *heartbeat* a second to its proxy.
 The proxy combines its mounts' heartbeats into one request a second for each set. If a set is silent for 0.1 s, the mounts repeat that renewal through the proxy.
 A mount renews directly if it has no answer after 0.5 s (2 s from a set that was slow lately), its proxy is silent for 0.3 s or finds the set unreachable, or the set refuses the relayed renewal.
-Locks, page leases and read leases have their own renewals.
+Locks, page leases and the session have their own renewals.
 
 ### Limits of proxies
 
 | Limit | Beyond it |
 |---|---|
 | 32,768 shared records on a set | The set recalls those that it granted longest ago, 256 every 5 s. Meanwhile it leases further records directly |
+| 16,384 records of directories that a set has leased directly | Every 5 s, it recalls those that it granted longest ago |
 | 64 MiB of cache in a proxy, and 32 MiB in a client. A record counts as 1 KiB and its content | The least recently used leases end |
-| 131,072 records or 1,048,576 leases that one leader has granted as a proxy, and as many as an owner | It recalls those that it granted longest ago |
-| 128 recalls that a client has missed | The client loses all leases of that proxy |
-| 32,768 clients of one proxy | The longest idle lose their leases |
+| 131,072 records or 1,048,576 leases that a proxy has passed on | It recalls those that it granted longest ago |
+| 32 KiB of unacknowledged entries in a session's log, or about 1,500 | The session loses all leases |
+| 32,768 sessions of one proxy | The longest idle lose their leases |
 
 An owner serves each shared record once to each set. A file of over 1 MiB always comes from the sets that store it. So does a read of less than 1/16 of a file of over 256 KiB.
 

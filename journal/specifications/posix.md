@@ -180,7 +180,7 @@ A process can keep working in a directory that another client renames.
 | A mount point below the directory | Stays mounted, at the new path |
 
 The rename, or a removal, waits for the mounts that have used the directory in the last 45 s. That takes some tens of milliseconds, and at most 1.5 s.
-It reaches them through the [proxies](caching.md#lease-proxies) that have read the directory, or through every set if its leader has changed since it became shared.
+It reaches the holders of leases through their [proxies](caching.md#lease-proxies), or through every set if its leader has changed since it became shared. It does not wait for a mount whose connection is closed.
 A rename to another parent also asks them before its commit, and queues behind their renames if they have a working directory in it.
 From Linux 6.18, each of them first lets its kernel evict the directory, which proves that no process uses it. If that fails, it reads `/proc` to find its host's working directories and mount points. A mount that has used a directory in the last 15 s also does that once, for every thread.
 

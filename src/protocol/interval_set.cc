@@ -47,6 +47,17 @@ IntervalSet IntervalSet::intersect(const IntervalSet& other) const {
   return result;
 }
 
+IntervalSet IntervalSet::subtract(const IntervalSet& other) const {
+  IntervalSet complement;
+  std::uint32_t begin = 0;
+  for (const Interval& interval : other.intervals_) {
+    complement.add({begin, interval.begin});
+    begin = interval.end;
+  }
+  complement.add({begin, UINT32_MAX});
+  return intersect(complement);
+}
+
 std::uint64_t IntervalSet::count_values() const {
   std::uint64_t count = 0;
   for (const Interval& interval : intervals_) count += interval.end - interval.begin;

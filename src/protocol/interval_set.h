@@ -38,6 +38,7 @@ class IntervalSet {
   [[nodiscard]] bool contains(Interval interval) const;
   [[nodiscard]] bool contains(const IntervalSet& other) const;
   [[nodiscard]] IntervalSet intersect(const IntervalSet& other) const;
+  [[nodiscard]] IntervalSet subtract(const IntervalSet& other) const;
   // Returns the first interval that ends after `value`, or null.
   [[nodiscard]] const Interval* find_next(std::uint32_t value) const;
 

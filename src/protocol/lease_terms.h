@@ -15,17 +15,21 @@ constexpr Duration kShortWatchTerm = 250ms;  // Of an unlogged watch, for pages.
 constexpr Duration kMinSizeLifetime = 700ms;
 // How long an unlogged watch of a failed leader can be relied on. It includes the watchdog's check period.
 constexpr Duration kInheritedShortWatchTerm = kMinSizeLifetime + 100ms;
-// Of a client's read lease from the key's owner, and of one from a proxy on a key with a name.
+// Of a read lease from the key's owner, and of one from a proxy on a key with a name. Both terms of read
+// leases count from the last renewal of the holder's session.
 constexpr Duration kReadLeaseTerm = 580ms;
 // Of any other lease that a proxy grants.
 constexpr Duration kProxyClientTerm = 1250ms;
 
+// Of a proxy's coverage at an owner. A large volume logs a longer one.
+constexpr Duration kMinCoverageTerm = 4s;
+
 // Keys with a name are entries, and the times and listings of directories.
-inline Duration get_proxied_lease_term(const LeaseKey& key) {
-  return key.name.empty() ? kProxyClientTerm : kReadLeaseTerm;
+inline Duration get_read_lease_term(const LeaseKey& key, bool is_proxied) {
+  return is_proxied && key.name.empty() ? kProxyClientTerm : kReadLeaseTerm;
 }
 
-// An eviction waits for kLongWatchTerm, and a proxy's own lease must outlast kProxyClientTerm.
+// An eviction waits for kLongWatchTerm, and a proxy's coverage must outlast kProxyClientTerm.
 static_assert(kReadLeaseTerm <= kProxyClientTerm && kProxyClientTerm <= kLongWatchTerm);
 // A proxy's lease can replace a watch.
 static_assert(kMinSizeLifetime <= kProxyClientTerm);
@@ -34,8 +38,8 @@ static_assert(kShortWatchTerm <= kMinSizeLifetime && kInheritedShortWatchTerm <=
 // Tuning. Other values cost requests, delays or reported errors.
 
 constexpr Duration kLeaseRenewalPeriod = 1s;
-// A proxy renews at an owner this long before the expiry. That leaves time for a failover of the owner before
-// the remaining time is too short for a client's term.
+// A proxy renews its coverage at least this long before the expiry. That leaves time for a failover of the
+// owner before the remaining time is too short for a client's term.
 constexpr Duration kProxyRenewalMargin = 3s;
 // A proxy holds a heartbeat for up to the first, and then waits for the grantors for up to the second.
 constexpr Duration kMaxRelayDelay = 100ms;

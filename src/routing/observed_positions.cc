@@ -24,6 +24,8 @@ bool is_frequent_read(const pb::SetRequest& request) {
     case pb::SetRequest::kReadChunk:
     case pb::SetRequest::kRenewHandles:
     case pb::SetRequest::kRenewLeases:
+    case pb::SetRequest::kRenewSession:
+    case pb::SetRequest::kRenewCoverage:
     case pb::SetRequest::kScanRecords:
       return true;
     default:

@@ -290,7 +290,7 @@ void run_proxy_without_owner(Simulation& simulation) {
   const bool drops_probes = simulation.get_seed() % 2 != 0;
   test_bed.should_drop_request = [&](const simulator::Packet& packet, const pb::SetRequest& request) {
     if (request.set_id() != kTargetSetId) return false;
-    return request.lease_request().proxy_set_id() == proxy_id ||
+    return request.lease_request().proxy_set_id() == proxy_id || request.renew_coverage() == proxy_id ||
            (drops_probes && request.has_ping() && !packet.get_source().starts_with("mount"));
   };
   // A stalled read counts only once it has returned.
@@ -302,8 +302,10 @@ void run_proxy_without_owner(Simulation& simulation) {
 
 void run_reactions_to_new_leader(Simulation& simulation) {
   OverloadTestBed test_bed(simulation);
+  // Renewals also acknowledge recalls. A new leader may add one for each client.
+  const double max_renewal_count = test_bed.run_phase("unchanged").get_count(".renew_session") + 1;
   Cluster::stop_node(*test_bed.target, [] {});
-  test_bed.run_phase("handover").expect_count_below(".release_read_lease", 1);
+  test_bed.run_phase("handover").expect_count_below(".renew_session", max_renewal_count);
   test_bed.get_cluster().start_all_nodes();
   // Longer than the exclusion of a proxy.
   simulation.run_for(35s);
@@ -312,7 +314,7 @@ void run_reactions_to_new_leader(Simulation& simulation) {
   expect_true(test_bed.target != nullptr, "set {} has no leader", kTargetSetId);
 
   simulation.get_network().isolate(test_bed.target->get_address());
-  test_bed.run_phase("failover").expect_count_below(".release_read_lease", 1);
+  test_bed.run_phase("failover").expect_count_below(".renew_session", max_renewal_count);
 }
 
 // For 2 s, each member of one set handles half of the leader's steady packet rate, and then

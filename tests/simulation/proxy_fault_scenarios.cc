@@ -1,6 +1,7 @@
 // Races and failures of the leases that clients hold through proxies.
 #include "client/locks/file_locks.h"
 #include "protocol/file_lock_rules.h"
+#include "protocol/lease_terms.h"
 #include "protocol/protocol_limits.h"
 #include "rpc/message_codec.h"
 #include "server/leases/lease_proxy.h"
@@ -27,7 +28,7 @@ void run_dead_proxy_client(Simulation& simulation) {
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
   const ClientConnection live_reader = test_bed.connect_reader(choose_proxy(simulation));
   const InodeId other_id = test_bed.start_renewals(live_reader, kOwnerId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   simulation.get_network().isolate(reader.machine.get_address());
   const Operation& change = test_bed.start_change(test_bed.directory_id);
   test_bed.change_mode(other_id, kMaxUndelayedDuration);
@@ -40,7 +41,7 @@ void run_dead_proxy_client(Simulation& simulation) {
 void run_proxy_failover(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   Machine& leader = test_bed.wait_for_leader(choose_proxy(simulation)).machine;
   if (simulation.get_random().generate_bool()) simulation.get_network().isolate(leader.get_address());
   leader.crash();
@@ -55,13 +56,13 @@ void run_late_acknowledgement_after_proxy_failover(Simulation& simulation) {
   test_bed.start_renewals(reader, ProxyTestBed::kOtherId);
   // The reader connects to the followers meanwhile.
   simulation.run_for(15s);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   int push_count = 0;
   simulation.get_network().set_filter([&](const simulator::Packet& packet) -> Duration {
     if (packet.service != Service::kClient || packet.get_destination() != reader.machine.get_address())
       return 0s;
     const pb::Recall recall = *decode_body<pb::Recall>(packet.message.body);
-    if (recall.read_lease().inode_id() == test_bed.directory_id) ++push_count;
+    if (recall.has_session_update()) ++push_count;
     return 1s;
   });
   test_bed.wait_for_leader(choose_proxy(simulation)).machine.crash();
@@ -77,6 +78,8 @@ void run_create_after_proxy_failover(Simulation& simulation) {
   constexpr Duration kMaxDelay = 1s;
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
+  simulation.run_for(2s);
+  share_directory(test_bed, {.inode_id = test_bed.directory_id, .operation = pb::SetRequest::kGetAttributes});
   share_file(test_bed, reader.client, test_bed.directory_id);
   const Operation read{.type = OperationType::kGetAttributes, .inode_id = test_bed.directory_id};
   const auto previous_time =
@@ -100,7 +103,7 @@ void run_create_after_proxy_failover(Simulation& simulation) {
 void run_proxy_handover(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   const bool is_cut_off = simulation.get_random().generate_bool();
   if (is_cut_off) simulation.get_network().isolate(reader.machine.get_address());
   Node& leader = test_bed.wait_for_leader(choose_proxy(simulation));
@@ -139,6 +142,9 @@ void run_overtaken_client_grant(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
   test_bed.acquire_lease(reader, test_bed.directory_id);
+  // The reader loses its lease, and its proxy gets another.
+  test_bed.change_mode(test_bed.directory_id, kMaxUndelayedDuration);
+  test_bed.acquire_lease(test_bed.connect_reader(choose_proxy(simulation)), test_bed.directory_id);
   simulation.run_for(2 * kProxyClientTerm);
   PacketGate gate(simulation,
                   [](const SetPacket& packet) { return packet.is_reply(pb::SetRequest::kProxyRead); });
@@ -153,7 +159,7 @@ void run_overtaken_client_grant(Simulation& simulation) {
 void run_deposed_proxy(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   Node& leader = test_bed.wait_for_leader(kProxyId);
   test_bed.block_links({&leader}, test_bed.get_cluster().list_nodes());
   // The successor's recall would make the reader look for the new leader.
@@ -174,7 +180,7 @@ void run_deposed_proxy(Simulation& simulation) {
 void run_deposed_owner(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   Node& leader = test_bed.wait_for_leader(kOwnerId);
   NodeList followers = test_bed.get_cluster().list_members(kOwnerId);
   std::erase(followers, &leader);
@@ -205,7 +211,7 @@ void run_cut_off_owner(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   isolate_owner_set(test_bed);
   test_bed.change_mode(test_bed.directory_id, kMaxOutageDelay);
   expect_true(test_bed.max_renewal_duration == 0s, "a read waited for an unrelated owner");
@@ -217,7 +223,7 @@ void run_failovers_of_cut_off_owner(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   isolate_owner_set(test_bed);
   const Operation& change = test_bed.start_change(test_bed.directory_id);
   Duration outage_duration{};
@@ -240,7 +246,7 @@ void run_proxy_set_outage(Simulation& simulation) {
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   const InodeId other_id = test_bed.start_renewals(test_bed.connect_reader(kOtherId), kOwnerId);
   const InodeId renewed_id = test_bed.start_renewals(reader, kOtherId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   for (const Node* node : test_bed.get_cluster().list_members(kProxyId))
     simulation.get_network().isolate(node->get_address());
   test_bed.change_mode(other_id, kMaxUndelayedDuration);
@@ -256,7 +262,7 @@ void run_owner_failovers_during_recall(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   PacketGate gate(simulation, [](const SetPacket& packet) {
     return packet.is_request(pb::SetRequest::kRecallReadLease) && packet.request.set_id() == kProxyId;
   });
@@ -276,31 +282,41 @@ void run_change_long_after_failover(Simulation& simulation) {
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
   test_bed.start_renewals(reader, kOtherId);
-  test_bed.acquire_lease(reader, test_bed.directory_id);
+  test_bed.acquire_lease(reader, test_bed.directory_id, test_bed.choose_grantor());
   test_bed.restart_leader(kOwnerId);
   simulation.run_for(kMaxOutageDelay);
   test_bed.change_mode(test_bed.directory_id, kMaxUndelayedDuration);
   test_bed.verify_last_change(reader, test_bed.directory_id);
 }
 
-void run_recall_queue_overflow(Simulation& simulation) {
+// The long names fill the log of an idle session. The entry of the first change is lost in the gap.
+void run_invalidation_log_overflow(Simulation& simulation) {
+  constexpr std::size_t kNameLength = 250;
   ProxyTestBed test_bed(simulation);
   const ClientConnection reader = test_bed.connect_reader(kProxyId);
-  std::vector<InodeId> inode_ids;
-  inode_ids.reserve(LeaseGrantor::kMaxQueuedRecallCount + 2);
-  for (std::size_t index = 0; index < LeaseGrantor::kMaxQueuedRecallCount + 2; ++index)
-    inode_ids.push_back(test_bed.create_file({kRootInodeId, fmt::format("many{}", index)}, S_IFDIR));
-  for (int round = 0; round < 3; ++round) {
-    for (const InodeId inode_id : inode_ids) test_bed.wait_for_return(test_bed.start_read(reader, inode_id));
+  const InodeId parent_id = test_bed.create_unrecorded_directory();
+  const InodeId inode_id = test_bed.create_directory(kOwnerId);
+  std::vector<Location> locations;
+  for (std::size_t index = 0; index <= SessionTable::kMaxLogSize / kNameLength; ++index) {
+    const Location& location = locations.emplace_back(parent_id, fmt::format("{:0{}}", index, kNameLength));
+    expect_value(simulation.run_task(test_bed.get_client().create(location, {.mode = S_IFDIR | 0755})),
+                 "mkdir");
+  }
+  for (int round = 0; round < 4; ++round) {
+    for (const Location& location : locations)
+      expect_value(simulation.run_task(reader.client.resolve(location)), "resolve");
+    test_bed.acquire_lease(reader, inode_id);
     test_bed.acquire_lease(reader, test_bed.directory_id);
   }
   simulation.run_for(2 * kProxyClientTerm);
   const std::uint64_t request_count = reader.client.get_router().get_statistics().request_count;
-  for (const InodeId inode_id : inode_ids) test_bed.change_mode(inode_id, kMaxUndelayedDuration);
+  test_bed.change_mode(inode_id, kMaxUndelayedDuration);
+  for (const Location& location : locations)
+    expect_value(simulation.run_task(test_bed.get_client().remove_directory(location)), "rmdir");
   expect_true(reader.client.get_router().get_statistics().request_count == request_count,
               "an idle client sent requests");
   test_bed.acquire_lease(reader, test_bed.directory_id);
-  test_bed.verify_last_change(reader, inode_ids.front());
+  test_bed.verify_last_change(reader, inode_id);
 }
 
 // Popular files push the key out of the proxy's cache. The reader is then cut off.
@@ -326,11 +342,14 @@ void run_full_proxy_cache(Simulation& simulation) {
     share_file(test_bed, filler, inode_id);
     expect_value(simulation.run_task(filler.open_file(inode_id)->read(0, 1)), "read");
   }
-  const bool was_recalled_at_eviction = was_recalled;
+  // The reader's next renewal carries the entry.
+  if (simulation.get_random().generate_bool()) {
+    simulation.run_for(kProxyClientTerm);
+    expect_true(was_recalled, "the proxy did not recall the key that it evicted");
+  }
   simulation.get_network().isolate(reader.machine.get_address());
   test_bed.change_mode(test_bed.directory_id, kMaxFailureDelay);
   test_bed.verify_last_change(reader, test_bed.directory_id);
-  expect_true(was_recalled_at_eviction, "the proxy did not recall the key that it evicted");
 }
 
 void run_shared_key_in_moved_slot(Simulation& simulation) {
@@ -419,12 +438,25 @@ void run_lock_expiry_on_shared_file(Simulation& simulation) {
   expect_value(simulation.run_task(locks->try_lock(lock)), "try_lock");
   const ClientConnection reader = test_bed.connect_reader(choose_proxy(simulation));
   share_file(test_bed, reader.client, inode_id);
+  const LeaseRef lease =
+      expect_value(simulation.run_task(reader.client.get_attributes(inode_id)), "get_attributes").lease;
   locks = nullptr;  // Stops the renewals without an unlock.
-  simulation.run_for(2 * kFileLockTimeout);
+  {
+    // At even seeds, the leader that logs the expiry delivers no recall.
+    const bool fails_over = simulation.get_seed() % 2 == 0;
+    const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+      return fails_over && packet.request.has_recall_read_lease() ? std::nullopt
+                                                                  : std::optional<Duration>(0s);
+    });
+    simulation.run_for(2 * kFileLockTimeout);
+    if (fails_over) test_bed.restart_leader(test_bed.find_owner(get_slot(inode_id)));
+  }
+  simulation.run_for(3s);
   std::unique_ptr<OpenFile> file = reader.client.open_file(inode_id);
   const Bytes content = expect_value(simulation.run_task(file->read(kChunkSize, 4), kMaxUndelayedDuration),
                                      "reading after the lock's expiry");
   expect_true(content.view() == "data", "expected \"data\", but read {:?}", content.view());
+  expect_true(lease.get_expiry_time() == MonotonicTime::min(), "a lease kept the former data epoch");
   file = nullptr;
   test_bed.verify_convergence();
 }
@@ -475,7 +507,7 @@ const DirectedScenarios kScenarios{
     {"proxy-set-outage", run_proxy_set_outage},
     {"owner-failovers-during-recall", run_owner_failovers_during_recall},
     {"change-long-after-failover", run_change_long_after_failover},
-    {"recall-queue-overflow", run_recall_queue_overflow},
+    {"invalidation-log-overflow", run_invalidation_log_overflow},
     {"shared-key-in-moved-slot", run_shared_key_in_moved_slot},
     {"new-proxy-set", run_new_proxy_set},
     {"removed-proxy-set", run_removed_proxy_set},

@@ -28,17 +28,28 @@ void run_known_path_after_pause(Simulation& simulation) {
     return count_requests(client) - initial_count;
   };
   Client& client = test_bed.connect_reader(ProxyTestBed::kProxyId).client;
-  for (int round = 0; round < 3; ++round) {
-    count_walk_requests(client);
-    simulation.run_for(20s);
-  }
-  for (const Duration pause : {2s, 20s, 600s}) {
-    const std::uint64_t initial_count = count_requests(client);
-    simulation.run_for(pause);
-    expect_true(count_requests(client) == initial_count, "an idle client sent requests");
-    const std::uint64_t request_count = count_walk_requests(client);
-    expect_true(request_count == 1, "a known path cost {} requests after {} s", request_count, pause / 1s);
-  }
+  const auto learn_path = [&](Client& reader) {
+    for (int round = 0; round < 5; ++round) {
+      count_walk_requests(reader);
+      simulation.run_for(20s);
+    }
+  };
+  const auto verify_walks_after_pauses = [&](Client& reader) {
+    for (const Duration pause : {2s, 20s, 600s}) {
+      const std::uint64_t initial_count = count_requests(reader);
+      simulation.run_for(pause);
+      expect_true(count_requests(reader) == initial_count, "an idle client sent requests");
+      const std::uint64_t request_count = count_walk_requests(reader);
+      expect_true(request_count == 1, "a known path cost {} requests after {} s", request_count, pause / 1s);
+    }
+  };
+  // The first reader has its leases from the owners, and the last one from the proxy.
+  learn_path(client);
+  verify_walks_after_pauses(client);
+  for (int index = 0; index < 3; ++index) learn_path(test_bed.connect_reader(ProxyTestBed::kProxyId).client);
+  Client& last_client = test_bed.connect_reader(ProxyTestBed::kProxyId).client;
+  learn_path(last_client);
+  verify_walks_after_pauses(last_client);
   // Each of the two sets may first redirect the new client to its leader.
   const std::uint64_t request_count =
       count_walk_requests(test_bed.connect_reader(ProxyTestBed::kProxyId).client);
@@ -57,8 +68,7 @@ void run_private_task_directory(Simulation& simulation) {
   };
   {
     const SetTraffic traffic(simulation, [](const SetPacket& packet) {
-      expect_true(!packet.request.has_proxy_read() && !packet.request.has_recall_read_lease(),
-                  "a private directory involved a proxy");
+      expect_true(!packet.request.has_proxy_read(), "a private directory was read through a proxy");
       return 0s;
     });
     const Location location{test_bed.create_unrecorded_directory(), "task"};
@@ -137,6 +147,10 @@ void run_proxied_directory_move(Simulation& simulation) {
   });
   for (int round = 0; round < 10; ++round) {
     simulation.run_for(20s);
+    if (test_bed.choose_grantor() == ProxyTestBed::Grantor::kProxy) {
+      share_directory(test_bed, {location.directory_id, location.name, pb::SetRequest::kLookup});
+      share_directory(test_bed, {.inode_id = inode_id, .operation = pb::SetRequest::kGetAttributes});
+    }
     expect_value(simulation.run_task(client.lookup(location)), "lookup");
     expect_value(simulation.run_task(client.get_attributes(inode_id)), "get_attributes");
   }

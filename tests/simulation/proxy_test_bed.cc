@@ -1,8 +1,9 @@
 #include "simulation/proxy_test_bed.h"
 
 #include "client/cache/proxy_caller.h"
-#include "routing/lease_holder.h"
-#include "server/leases/lease_grantor.h"
+#include "protocol/lease_terms.h"
+#include "routing/lease_table.h"
+#include "server/leases/sharing_detector.h"
 #include "simulation/failure.h"
 
 namespace shoal::simulation {
@@ -42,20 +43,25 @@ ClientConnection ProxyTestBed::connect_reader(SetId proxy_id) {
   }
 }
 
-void ProxyTestBed::acquire_lease(const ClientConnection& reader, InodeId inode_id) {
+void ProxyTestBed::acquire_lease(const ClientConnection& reader, InodeId inode_id, Grantor grantor) {
   for (int attempt_count = 0; attempt_count < 10; ++attempt_count) {
+    if (grantor == Grantor::kProxy)
+      share_directory(*this, {.inode_id = inode_id, .operation = pb::SetRequest::kGetPermissions});
     get_simulation().run_for(2 * kProxyClientTerm);
     const std::shared_ptr<ReadLease> lease =
         expect_value(get_simulation().run_task(reader.client.get_permissions(inode_id)), "a read")
             .lease.lease.lock();
-    if (lease && lease->session->grantor.is_proxy) return;
+    if (!lease || lease->is_proxied != (grantor == Grantor::kProxy)) continue;
+    // The session is renewed after a grant from the owner.
+    if (!lease->is_proxied) get_simulation().run_for(50ms);
+    if (lease->get_expiry_time() > reader.client.get_router().get_loop().now()) return;
   }
-  fail_scenario("a recurring read got no lease from a proxy");
+  fail_scenario("a recurring read got no lease");
 }
 
-InodeId ProxyTestBed::start_renewals(const ClientConnection& reader, SetId owner_id) {
+InodeId ProxyTestBed::start_renewals(const ClientConnection& reader, SetId owner_id, Grantor grantor) {
   const InodeId inode_id = create_directory(owner_id);
-  acquire_lease(reader, inode_id);
+  acquire_lease(reader, inode_id, grantor);
   reader.machine.get_process().spawn(repeat_reads(reader.client, inode_id, max_renewal_duration));
   return inode_id;
 }
@@ -118,6 +124,15 @@ void ProxyTestBed::block_links(const NodeList& nodes, const NodeList& other_node
   }
 }
 
+void share_directory(TestBed& test_bed, const LeasedRead& read) {
+  for (std::uint32_t index = 0; index < SharingDetector::kDirectoryReaderCount; ++index) {
+    pb::SetRequest request = make_owner_request(read);
+    request.set_session_id(index + 1);
+    request.mutable_lease_request();
+    test_bed.get_simulation().run_task(test_bed.get_client().get_router().call_slot(request.slot(), request));
+  }
+}
+
 void share_file(TestBed& test_bed, Client& reader, InodeId inode_id) {
   Simulation& simulation = test_bed.get_simulation();
   for (int round = 0; round < 100; ++round) {
@@ -125,7 +140,7 @@ void share_file(TestBed& test_bed, Client& reader, InodeId inode_id) {
     const std::shared_ptr<ReadLease> lease =
         expect_value(simulation.run_task(reader.get_attributes(inode_id)), "get_attributes")
             .lease.lease.lock();
-    if (lease && lease->session->grantor.is_proxy) return;
+    if (lease && lease->is_proxied) return;
     simulation.run_for(50ms);
   }
   fail_scenario("a popular file got no lease from a proxy");

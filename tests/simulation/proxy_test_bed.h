@@ -1,6 +1,7 @@
 // A TestBed for scenarios in which clients hold leases from chosen proxies.
 #pragma once
 
+#include "routing/leased_read.h"
 #include "simulation/test_bed.h"
 
 namespace shoal::simulation {
@@ -16,11 +17,16 @@ class ProxyTestBed : public TestBed {
   explicit ProxyTestBed(Simulation& simulation);
 
   ClientConnection connect_reader(SetId proxy_id);
-  // Reads until the client has a lease from its proxy on the directory's permissions, which it has just
+  enum class Grantor : std::uint8_t { kProxy, kOwner };
+  // By the seed.
+  Grantor choose_grantor() {
+    return get_simulation().get_seed() / 2 % 2 == 0 ? Grantor::kProxy : Grantor::kOwner;
+  }
+  // Reads until the client has a lease from `grantor` on the directory's permissions, which it has just
   // renewed.
-  void acquire_lease(const ClientConnection& reader, InodeId inode_id);
+  void acquire_lease(const ClientConnection& reader, InodeId inode_id, Grantor grantor = Grantor::kProxy);
   // Keeps the client's session with its proxy valid, by reads of a new directory on `owner_id`.
-  InodeId start_renewals(const ClientConnection& reader, SetId owner_id);
+  InodeId start_renewals(const ClientConnection& reader, SetId owner_id, Grantor grantor = Grantor::kProxy);
 
   // Both give the directory permissions that it has not had before.
   const Operation& start_change(InodeId inode_id);
@@ -45,6 +51,8 @@ class ProxyTestBed : public TestBed {
   std::map<InodeId, std::uint32_t> permissions_;
 };
 
+// Several sessions send `read`, so that the owner leases that record of a directory through proxies.
+void share_directory(TestBed& test_bed, const LeasedRead& read);
 // Two clients take turns to read the file's attributes, until `reader` has a lease from its proxy.
 void share_file(TestBed& test_bed, Client& reader, InodeId inode_id);
 

@@ -20,7 +20,7 @@ constexpr Duration kFirstLeaseRetryDelay = 1200ms;
 std::shared_ptr<ReadLease> FileWatches::find_lease(InodeId inode_id) {
   std::shared_ptr<ReadLease> lease =
       session_.leases.find_valid_lease({.inode_id = inode_id, .operation = pb::SetRequest::kGetAttributes});
-  return lease && lease->session->grantor.is_proxy ? lease : nullptr;
+  return lease && lease->is_proxied ? lease : nullptr;
 }
 
 bool FileWatches::try_apply_lease(Watch& watch, bool needs_permit) {
@@ -65,7 +65,7 @@ void FileWatches::maintain_lease(const std::shared_ptr<Watch>& watch) {
   try_apply_lease(*watch);
   if (now < watch->lease_request_time) return;
   if (now < watch->lease.get_expiry_time()) {
-    // One request renews every lease of the proxy.
+    // One request renews every lease of the session.
     if (lease_renewal_task_.empty()) lease_renewal_task_.spawn(request_lease(watch));
     return;
   }

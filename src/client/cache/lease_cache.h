@@ -1,18 +1,17 @@
-// Answers a session's reads of entries and inodes under read leases; see routing/lease_holder.h.
+// Answers a session's reads of entries and inodes under read leases; see session_leases.h.
 //
-// A key that several clients use is leased from the session's proxy, and any other from its owner. Leases are
-// renewed only by their use, so an idle session sends nothing.
+// A key that several clients use is leased from the session's proxy, and any other from its owner. One
+// renewal of the session extends them all. Only the use of a lease causes one, so an idle session sends
+// nothing.
 #pragma once
 
 #include <memory>
 #include <optional>
 
 #include "base/runtime/task_scope.h"
-#include "client/cache/lease_renewer.h"
-#include "client/cache/proxy_caller.h"
+#include "client/cache/proxy_session.h"
 #include "client/cache/read_history.h"
 #include "client/cache/recall_hooks.h"
-#include "routing/lease_holder.h"
 
 namespace shoal {
 
@@ -45,10 +44,9 @@ class LeaseCache {
 
   // Counts a read of a file's content, and returns true if the file is read often enough to be leased.
   bool count_content_read(InodeId inode_id);
-  // `recall` has read_lease.
-  void handle_recall(const pb::Recall& recall);
-  // Ends all leases for good, and tells their grantors, so that no change waits for their expiry.
-  Task<> release_leases();
+  void handle_push(const pb::SessionUpdate& update) { session_.handle_push(update); }
+  // Ends all leases for good, and tells the proxy, so that no change waits for their expiry.
+  Task<> release_leases() { return session_.end_session(); }
 
   ReadHistory history;
   RecallHooks recall_hooks;
@@ -59,20 +57,19 @@ class LeaseCache {
     LeaseRef lease;
   };
 
+  // Returns a lease that answers `read` and is valid, or else one that a renewal makes valid, or null.
+  std::shared_ptr<ReadLease> find_renewable_lease(const LeasedRead& read);
+  // Renews the session if that can make a lease on `read` valid. Returns that lease, or null.
+  Task<std::shared_ptr<ReadLease>> revalidate_lease(const LeasedRead& read);
+  Task<Answer> read_without_valid_lease(LeasedRead read, pb::SetRequest request, bool is_hot);
   Task<Answer> fetch_answer(LeasedRead read, pb::SetRequest request, bool uses_proxy);
   Task<Fetched> fetch(LeasedRead read, pb::SetRequest request, bool uses_proxy);
-  // Asks for the lease again, in the background, if it is about to expire.
-  void refresh_lease(ReadLease& lease, bool is_recurring = false);
-  Task<Answer> request_again(const ReadLease& lease, bool is_recurring);
-  void run_hooks(const LeaseList& ended_leases);
+  // Extends the lease in the background, if it is about to expire.
+  void refresh_lease(ReadLease& lease);
+  Task<Answer> request_again(const ReadLease& lease);
 
   Router& router_;
-  LeaseRenewer& renewer_;
-  std::uint64_t session_id_;
-  LeaseHolder holder_;
-  ProxyCaller proxies_;
-  bool watches_moves_ = false;
-  bool has_released_leases_ = false;
+  ProxySession session_;
   TaskScope tasks_;
 };
 

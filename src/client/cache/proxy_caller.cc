@@ -7,9 +7,8 @@ namespace shoal {
 namespace {
 
 constexpr int kCandidateCount = 8;
-// The owner is asked too after this long. It doubles with each excluded proxy, so that an overloaded client
-// or volume does not cause a series of changes, each of which empties the cache.
-constexpr Duration kFallbackDelay = 250ms;
+// Longer than a failover. It doubles as kFallbackDelay does.
+constexpr Duration kMaxProxySilence = 2s;
 constexpr std::size_t kMaxDoublingCount = 3;
 constexpr Duration kExclusionPeriod = 30s;
 // A proxy fetches twice for a reader that arrives during a fetch.
@@ -31,14 +30,47 @@ Slot ProxyCaller::get_candidate_slot(std::uint64_t session_id, int candidate_ind
   return get_slot(hash_bytes({}, session_id + candidate_index));
 }
 
-SetId ProxyCaller::choose_proxy() {
+SetId ProxyCaller::choose_proxy(SetId current_id) {
   std::erase_if(exclusion_end_times_,
                 [&](const auto& item) { return item.second <= router_.get_loop().now(); });
   for (int index = 0; index < kCandidateCount; ++index) {
     const SetId set_id = router_.find_owner(get_candidate_slot(session_id_, index));
-    if (!exclusion_end_times_.contains(set_id) && !router_.is_unreachable(set_id)) return set_id;
+    if (!is_excluded(set_id) && (set_id == current_id || !router_.is_unreachable(set_id))) return set_id;
   }
   return kNoSet;
+}
+
+bool ProxyCaller::is_excluded(SetId proxy_id) const {
+  return exclusion_end_times_.contains(proxy_id) || router_.get_layout().is_removed(proxy_id);
+}
+
+void ProxyCaller::record_renewal(SetId proxy_id) {
+  if (exclusion_end_times_.contains(proxy_id) && choose_proxy() == kNoSet)
+    exclusion_end_times_.erase(proxy_id);
+}
+
+int ProxyCaller::get_delay_factor() const {
+  return 1 << std::min(exclusion_end_times_.size(), kMaxDoublingCount);
+}
+
+void ProxyCaller::record_fallback(SetId proxy_id, SetId owner_id, MonotonicTime start_time) {
+  const MonotonicTime now = router_.get_loop().now();
+  std::erase_if(first_fallback_times_,
+                [now](const auto& item) { return now - item.second >= kExclusionPeriod; });
+  if (now - first_fallback_times_.try_emplace({proxy_id, owner_id}, start_time).first->second >=
+      kMaxProxySilence * get_delay_factor())
+    exclude_proxy(proxy_id);
+}
+
+Task<SetReply> ProxyCaller::call_with_timeout(SetId proxy_id, pb::SetRequest request) {
+  std::optional<SetReply> reply;
+  Notifier replied(router_.get_loop());
+  TaskScope call;
+  call.spawn(store_reply(router_.call_set(proxy_id, std::move(request)), reply, replied));
+  // A pause of this process uses up only one of the two halves.
+  const Duration timeout = kMaxProxySilence * get_delay_factor();
+  for (int count = 0; count < 2 && !reply; ++count) co_await replied.wait_for(timeout / 2);
+  co_return std::move(reply).value_or(SetReply());
 }
 
 void ProxyCaller::exclude_proxy(SetId proxy_id) {
@@ -74,16 +106,16 @@ Task<> ProxyCaller::ping_owner(SetId owner_id, std::shared_ptr<OwnerPing> ping) 
 }
 
 Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_request,
-                                       pb::SetRequest owner_request) {
+                                       pb::SetRequest owner_request, MonotonicTime start_time) {
   EventLoop& loop = router_.get_loop();
-  const Duration fallback_delay =
-      kFallbackDelay * (1 << std::min(exclusion_end_times_.size(), kMaxDoublingCount));
+  const Duration fallback_delay = kFallbackDelay * get_delay_factor();
   std::optional<SetReply> proxy_reply;
   std::optional<SetReply> owner_reply;
   Notifier replied(loop);
   TaskScope calls;
   calls.spawn(store_reply(router_.call_set(proxy_id, std::move(proxy_request)), proxy_reply, replied));
-  if (!proxy_reply) co_await replied.wait_for(fallback_delay);
+  if (!proxy_reply)
+    co_await replied.wait_for(std::max<Duration>(start_time + fallback_delay - loop.now(), 0s));
   const Slot slot = owner_request.slot();
   // The proxy may be waiting for the owner. If that is overloaded, a read from each client would keep it so.
   if (!proxy_reply) {
@@ -104,7 +136,10 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
     while (!proxy_reply && !is_overdue && !is_owner_silent() && !router_.is_unreachable(proxy_id))
       co_await replied.wait_for(kFallbackDelay);
   }
-  if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
+  if (proxy_reply && proxy_reply->response.is_proxied()) {
+    first_fallback_times_.erase({proxy_id, router_.find_owner(slot)});
+    co_return *std::move(proxy_reply);
+  }
 
   const MonotonicTime fallback_time = loop.now();
   calls.spawn(store_reply(router_.call_slot(slot, std::move(owner_request)), owner_reply, replied));
@@ -113,7 +148,8 @@ Task<SetReply> ProxyCaller::call_proxy(SetId proxy_id, pb::SetRequest proxy_requ
     if (proxy_reply && proxy_reply->response.is_proxied()) co_return *std::move(proxy_reply);
   }
   // If the owner is slow too, the proxy has probably been waiting for it.
-  if (!proxy_reply && loop.now() - fallback_time < fallback_delay / 4) exclude_proxy(proxy_id);
+  if (!proxy_reply && loop.now() - fallback_time < fallback_delay / 4)
+    record_fallback(proxy_id, router_.find_owner(slot), start_time);
   co_return *std::move(owner_reply);
 }
 

@@ -1,19 +1,14 @@
 #include "client/cache/read_history.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 
 namespace shoal {
 namespace {
 
-// A lease costs a log entry, and a recall when its record changes. It pays for records that are read this
-// often, with pauses shorter than kReadInterval.
-constexpr std::uint32_t kDirectoryReadCount = 2;
+// A lease costs a log entry, and a recall when its record changes. It pays for a directory from its second
+// read, and for a file that is read this often, with pauses shorter than kReadInterval.
 constexpr std::uint32_t kFileReadCount = 6;
 constexpr Duration kReadInterval = 2s;
-// A task returns to its own directory a few times before it removes it, which should involve no proxy.
-constexpr std::uint32_t kOwnDirectoryBurstCount = 4;
 constexpr int kMinSharedEntryScore = -4;
 constexpr int kMaxSharedEntryScore = 8;
 
@@ -21,19 +16,12 @@ constexpr int kMaxSharedEntryScore = 8;
 
 ReadHistory::Advice ReadHistory::count_read(const LeaseKey& key, MonotonicTime now) {
   Item& item = items_[key];
-  Advice advice{.is_first_read = item.burst_count == 0};
-  if (advice.is_first_read) item.first_read_time = now;
-  if (now - std::exchange(item.last_read_time, now) >= kReadInterval || advice.is_first_read) {
-    item.recent_read_count = 0;
-    item.burst_count = std::min(item.burst_count + 1, kOwnDirectoryBurstCount);
-  }
+  const bool is_first_read = item.recent_read_count == 0;
+  if (now - std::exchange(item.last_read_time, now) >= kReadInterval) item.recent_read_count = 0;
   item.recent_read_count = std::min(item.recent_read_count + 1, kFileReadCount);
-  if (item.recent_read_count >= kDirectoryReadCount)
-    advice.interest =
-        item.recent_read_count >= kFileReadCount ? pb::LEASE_INTEREST_READ : pb::LEASE_INTEREST_DIRECTORY;
-  advice.is_recurring = item.is_own_directory ? item.burst_count >= kOwnDirectoryBurstCount
-                                              : now - item.first_read_time >= kReadInterval;
-  return advice;
+  if (is_first_read) return {.is_first_read = true};
+  return {.interest = item.recent_read_count == kFileReadCount ? pb::LEASE_INTEREST_READ
+                                                               : pb::LEASE_INTEREST_DIRECTORY};
 }
 
 void ReadHistory::record_answer(const LeasedRead& read, const pb::Outcome& outcome, bool is_shared) {
@@ -44,11 +32,8 @@ void ReadHistory::record_answer(const LeasedRead& read, const pb::Outcome& outco
     int& score = items_[{.inode_id = read.inode_id}].shared_entry_score;
     score = std::clamp(score + (is_shared ? 2 : -1), kMinSharedEntryScore, kMaxSharedEntryScore);
   }
-  if (!outcome.has_entry() || (!is_shared && !S_ISDIR(outcome.entry().file_type()))) return;
-  Item& inode = items_[{.inode_id = outcome.entry().inode_id()}];
-  if (is_shared && was_shared != true) inode.is_shared = true;
-  const bool is_own_directory = inode.is_own_directory;
-  items_[{read.inode_id, read.name}].is_own_directory = is_own_directory;
+  if (outcome.has_entry() && is_shared && was_shared != true)
+    items_[{.inode_id = outcome.entry().inode_id()}].is_shared = true;
 }
 
 bool ReadHistory::is_probably_shared(const LeasedRead& read) {

@@ -12,7 +12,6 @@ class ReadHistory {
  public:
   struct Advice {
     pb::LeaseInterest interest = pb::LEASE_INTEREST_NONE;
-    bool is_recurring = false;  // See pb::LeaseRequest.
     bool is_first_read = false;
   };
 
@@ -25,9 +24,6 @@ class ReadHistory {
 
   // The session is about to rename or remove the name. Its earlier reads no longer count.
   void record_change(const LeaseKey& key);
-  void record_own_directory(InodeId directory_id) {
-    items_[{.inode_id = directory_id}].is_own_directory = true;
-  }
 
  private:
   struct Item {
@@ -35,14 +31,11 @@ class ReadHistory {
       return read.operation == pb::SetRequest::kGetAttributes ? are_attributes_shared : is_shared;
     }
 
-    MonotonicTime first_read_time;
     MonotonicTime last_read_time;
-    std::uint32_t recent_read_count = 0;
-    std::uint32_t burst_count = 0;  // Bursts of reads are separated by pauses.
+    std::uint32_t recent_read_count = 0;  // 0 until the first read.
     int shared_entry_score = 0;  // Rises with each entry of this directory that was shared at its first read.
     std::optional<bool> is_shared;  // Of an entry, or a directory's permissions.
     std::optional<bool> are_attributes_shared;
-    bool is_own_directory = false;  // The session has created it.
   };
 
   GenerationCache<LeaseKey, Item> items_{8192};

@@ -241,6 +241,7 @@ Task<Status> admit_mutation(AdmissionContext& context, Mutation& mutation) {
   do {
     mutation.revocations.clear();
     mutation.command.clear_revoked_keys();
+    mutation.command.clear_revoked_slot_epochs();
     mutation.command.clear_attachments();
     for (const AdmissionStage stage : kStages) {
       StageResult result = stage(context, mutation);

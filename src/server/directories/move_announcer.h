@@ -25,6 +25,9 @@ class MoveAnnouncer {
   // `contact_time` is that of the session's last request, unless one is being served.
   void add_watch(InodeId directory_id, std::uint64_t session_id, ConnectionId connection_id,
                  MonotonicTime contact_time = MonotonicTime::max());
+  [[nodiscard]] bool has_watch(InodeId directory_id, std::uint64_t session_id) const {
+    return watches_.contains({directory_id, session_id});
+  }
   // Returns when the watchers other than `sender_id` have acknowledged, or after kAcknowledgementTimeout.
   // They send their acknowledgements to the owner of `owned_slot`.
   Task<> announce_move(pb::DirectoryMove move, std::uint64_t sender_id, Slot owned_slot);

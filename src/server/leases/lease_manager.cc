@@ -1,9 +1,12 @@
+// The part of LeaseManager that recalls read leases, and removes their marks.
 #include "server/leases/lease_manager.h"
 
 #include <algorithm>
 
-#include "protocol/protocol_limits.h"
+#include "base/common/safety_rule.h"
+#include "server/service/clock_error.h"
 #include "state/namespace/leases.h"
+#include "state/namespace/silences.h"
 
 namespace shoal {
 
@@ -11,36 +14,75 @@ namespace {
 
 // A record that changes while it is read is not leased again at once.
 constexpr Duration kRecallBackoff = 1s;
-constexpr Duration kMarkIdleTimeout = 5s;
+constexpr Duration kMarkCheckPeriod = 5s;
 constexpr std::size_t kRemovalBatchSize = 256;
+// A failover or a move extends the wait for a silent proxy by up to this period.
+constexpr Duration kSilenceLogPeriod = 250ms;
+// Keeps a command below the size of a bulk command, which later ones can overtake.
+constexpr std::size_t kMaxSilenceBatchSize = 128;
+
+using MarkAges = std::vector<std::pair<MonotonicTime, std::string_view>>;  // Each key's last grant.
+
+// An owner does not see the uses of a lease, so it goes by the time of the last grant.
+void add_oldest_keys(MarkAges marks, std::size_t kept_count, std::vector<std::string>& keys) {
+  if (marks.size() <= kept_count) return;
+  const auto end = marks.end() - static_cast<std::ptrdiff_t>(kept_count);
+  std::ranges::nth_element(marks, end);
+  for (const auto& [time, key] : std::span(marks.begin(), end)) keys.emplace_back(key);
+}
 
 }  // namespace
 
-LeaseManager::LeaseManager(LeaderContext& context, HolderConnections& connections, FileUseLog& file_uses)
+LeaseManager::LeaseManager(LeaderContext& context, FileUseLog& file_uses)
     : context_(context),
-      connections_(connections),
       file_uses_(file_uses),
       takeover_clock_(context.state.get_clock()),
-      takeover_time_(context.loop.now()),
-      grantor_(context, connections, /*is_proxy=*/false),
-      recall_times_(1024) {
+      takeover_time_(context.loop.now()) {
+  recall_revoked_marks();
   tasks_.spawn(remove_unused_marks());
 }
 
 void LeaseManager::handle_applied_command() {
-  if (leased_slots_ != context_.state.get_owned_slots()) recall_moved_leases();
   if (context_.state.get_identity().last_acquired_at() <= takeover_clock_) return;
   takeover_clock_ = context_.state.get_clock();
   takeover_time_ = context_.loop.now();
+  proxies_.record_acquisition();
+  recall_revoked_marks();
 }
 
-LeaseManager::Holders& LeaseManager::get_holders(const std::string& key) {
-  return holders_.try_emplace(key, Holders{.last_used = context_.loop.now()}).first->second;
+// A silence stays true only if every later renewal of coverage carries the recall.
+void LeaseManager::recall_revoked_marks() {
+  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
+    if (is_revoked_mark(mark)) start_recalls(key, mark);
+  }
+}
+
+LeaseManager::MarkState& LeaseManager::get_mark_state(const std::string& key) {
+  return mark_states_.try_emplace(key, MarkState{.last_grant_time = context_.loop.now()}).first->second;
 }
 
 bool LeaseManager::was_recently_recalled(const std::string& key) {
   const MonotonicTime* recall_time = recall_times_.find(key);
   return recall_time != nullptr && context_.loop.now() - *recall_time < kRecallBackoff;
+}
+
+void LeaseManager::start_recalls(const std::string& key, const pb::LeaseMark& mark) {
+  record_holders_as_users(key, mark);
+  HoldersByProxy holders;
+  collect_holders(key, holders);
+  const MonotonicTime lifetime_end = std::exchange(get_grants(key, mark), {}).lifetime_end;
+  const LeaseKey lease_key = to_lease_key(key);
+  for (auto& [proxy_id, proxy_holders] : holders)
+    proxies_.start_recall(proxy_id, lease_key, std::move(proxy_holders), lifetime_end,
+                          mark.silence_ms() * 1ms);
+}
+
+void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
+  for (const std::string& locks_key : expiry.keys()) {
+    const std::string key = make_inode_key(read_big_endian<InodeId>(locks_key, 1));
+    const pb::LeaseMark* mark = context_.state.leases.find(key);
+    if (mark != nullptr && mark->is_outdated()) start_recalls(key, *mark);
+  }
 }
 
 Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, RevocationList& revocations) {
@@ -56,16 +98,76 @@ Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, Revo
     co_return co_await context_.propose_for_slot(get_slot(parse_inode_id(key)), std::move(fence));
   }
   revocations.push_back(co_await revoke_read_leases(key));
+  command.add_revoked_slot_epochs(get_slot_epoch(context_.state, key));
   command.add_revoked_keys(std::move(key));
   co_return {};
 }
 
+Task<std::shared_ptr<LeaseManager::Revocation>> LeaseManager::revoke_read_leases(std::string key) {
+  // The MarkState stays in the map while the revocation exists.
+  MarkState& state = get_mark_state(key);
+  std::shared_ptr<Revocation> revocation = state.revocation.lock();
+  if (!revocation) state.revocation = revocation = std::make_shared<Revocation>();
+  const LeaseKey lease_key = to_lease_key(key);
+  // The slot can leave and return meanwhile, with other leases.
+  while (const pb::LeaseMark* mark = context_.state.leases.find(key)) {
+    if (is_write_mark(*mark)) break;
+    start_recalls(key, *mark);
+    if (proxies_.get_remaining_time(lease_key) == 0s) break;
+    recall_times_[key] = context_.loop.now();
+    revoking_keys_.insert(key);
+    if (silence_task_.empty()) silence_task_.spawn(log_proxy_silences());
+    co_await proxies_.wait_for_recalls(lease_key);
+    revoking_keys_.erase(key);
+    recall_times_[key] = context_.loop.now();
+    if (!is_enforced(SafetyRule::kRefuseGrantDuringChange)) break;
+  }
+  co_return revocation;
+}
+
+std::shared_ptr<LeaseManager::Revocation> LeaseManager::add_proxy_silence(const std::string& key,
+                                                                          pb::SetCommand& command) {
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark == nullptr || is_write_mark(*mark) || get_mark_state(key).revocation.expired()) return nullptr;
+  // The slot may have left and returned, with other leases.
+  start_recalls(key, *mark);
+  const Duration remaining_time = proxies_.get_remaining_time(to_lease_key(key));
+  if (remaining_time == 0s) return nullptr;
+  add_silence(command, key, mark->marked_at(),
+              std::max<Duration>(add_clock_error(proxies_.get_coverage_term()) - remaining_time, 0s));
+  return get_mark_state(key).revocation.lock();
+}
+
+Task<> LeaseManager::log_proxy_silences() {
+  while (!revoking_keys_.empty()) {
+    const std::vector<std::string> keys(revoking_keys_.begin(), revoking_keys_.end());
+    co_await sleep_for(context_.loop, kSilenceLogPeriod);
+    for (auto key = keys.begin(); key != keys.end();) {
+      pb::SetCommand command;
+      // They prevent grants until the marks do, even if their requests are cancelled.
+      RevocationList revocations;
+      for (; key != keys.end() && revocations.size() < kMaxSilenceBatchSize; ++key) {
+        if (std::shared_ptr<Revocation> revocation = add_proxy_silence(*key, command)) {
+          revocations.push_back(std::move(revocation));
+        } else {
+          revoking_keys_.erase(*key);
+        }
+      }
+      if (!revocations.empty())
+        static_cast<void>(co_await context_.start_proposal(command, {}, Urgency::kImmediate));
+    }
+  }
+}
+
 Task<Status> LeaseManager::remove_marks(std::vector<std::string> keys) {
+  // More concurrent recalls could overflow the invalidation log of a session.
+  constexpr std::size_t kMaxConcurrentBatchCount = 4;
   std::vector<Task<Status>> batches;
   for (std::size_t index = 0; index < keys.size(); index += kRemovalBatchSize)
     batches.push_back(
         remove_mark_batch(std::span(keys).subspan(index, std::min(kRemovalBatchSize, keys.size() - index))));
-  for (const Status& status : co_await await_all(context_.loop, std::move(batches))) SHOAL_CO_TRY(status);
+  for (const Status& status : co_await await_all(context_.loop, std::move(batches), kMaxConcurrentBatchCount))
+    SHOAL_CO_TRY(status);
   co_return {};
 }
 
@@ -86,52 +188,46 @@ Task<Status> LeaseManager::remove_mark_batch(std::span<std::string> keys) {
   co_return to_status((co_await context_.propose(command)).outcome());
 }
 
-void LeaseManager::announce_successor(const SlotSet& slots, SetId successor_id) {
-  std::set<std::uint64_t> client_ids;
-  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
-    if (slots.contains(*find_record_slot(key, std::nullopt)))
-      client_ids.insert(mark.client_ids().begin(), mark.client_ids().end());
-  }
-  for (const std::uint64_t client_id : client_ids) connections_.announce_successor(client_id, successor_id);
-}
-
-// An owner does not see the uses of a shared key, so it goes by the time of the last grant.
-std::vector<std::string> LeaseManager::list_oldest_shared_marks() {
-  std::vector<std::pair<MonotonicTime, std::string_view>> marks;
-  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
-    if (is_shared_mark(mark)) marks.emplace_back(get_holders(key).last_used, key);
-  }
-  std::ranges::partial_sort(marks, marks.begin() + kRemovalBatchSize);
+std::vector<std::string> LeaseManager::list_unused_marks() {
   std::vector<std::string> keys;
-  for (const auto& [time, key] : std::span(marks).first(kRemovalBatchSize)) keys.emplace_back(key);
+  MarkAges shared_marks;
+  MarkAges named_marks;
+  auto state = mark_states_.begin();
+  const auto erase_states_before = [&](const std::string* key) {
+    while (state != mark_states_.end() && (key == nullptr || state->first < *key)) {
+      const bool is_used = !state->second.revocation.expired() || state->second.is_marking;
+      state = is_used ? std::next(state) : mark_states_.erase(state);
+    }
+  };
+  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
+    erase_states_before(&key);
+    MonotonicTime grant_time = takeover_time_;
+    if (state != mark_states_.end() && state->first == key) {
+      grant_time = state->second.last_grant_time;
+      if (!state++->second.revocation.expired()) continue;
+    }
+    // A mark of an earlier release names no holder that can still connect.
+    const bool has_holders = !mark.holders().empty() || is_shared_mark(mark);
+    const bool has_lifetime = mark.lifetime_ms() != 0;
+    if (is_revoked_mark(mark) || !has_holders ||
+        (has_lifetime && context_.loop.now() >= grant_time + add_clock_error(mark.lifetime_ms() * 1ms))) {
+      keys.push_back(key);
+    } else if (!has_lifetime) {
+      (is_shared_mark(mark) ? shared_marks : named_marks).emplace_back(grant_time, key);
+    }
+  }
+  erase_states_before(nullptr);
+  shared_mark_count_ = shared_marks.size();
+  add_oldest_keys(std::move(shared_marks), kMaxSharedMarkCount - kRemovalBatchSize, keys);
+  add_oldest_keys(std::move(named_marks), kMaxMarkCount / 4, keys);
   return keys;
 }
 
 Task<> LeaseManager::remove_unused_marks() {
   while (true) {
-    co_await sleep_for(context_.loop, kMarkIdleTimeout);
-    const MonotonicTime now = context_.loop.now();
-    const auto& marks = context_.state.leases.get_marks();
-    auto next_mark = marks.begin();
-    std::erase_if(holders_, [&](const auto& item) {
-      while (next_mark != marks.end() && next_mark->first < item.first) ++next_mark;
-      return (next_mark == marks.end() || next_mark->first != item.first) &&
-             item.second.revocation.expired() && !item.second.is_marking;
-    });
-    std::vector<std::string> unused_keys;
-    shared_mark_count_ = 0;
-    for (const auto& [key, mark] : marks) {
-      if (is_shared_mark(mark)) {
-        ++shared_mark_count_;
-        if (mark.silence_ms() != 0 && get_holders(key).revocation.expired()) unused_keys.push_back(key);
-        continue;
-      }
-      if (is_write_mark(mark) || now - get_holders(key).last_used >= kTermsPerLifetime * kReadLeaseTerm)
-        unused_keys.push_back(key);
-    }
-    if (shared_mark_count_ + kRemovalBatchSize > kMaxSharedMarkCount)
-      tasks_.spawn(remove_marks(list_oldest_shared_marks()));
-    tasks_.spawn(remove_marks(std::move(unused_keys)));
+    co_await sleep_for(context_.loop, kMarkCheckPeriod);
+    std::vector<std::string> keys = list_unused_marks();
+    if (removal_task_.empty()) removal_task_.spawn(remove_marks(std::move(keys)));
   }
 }
 

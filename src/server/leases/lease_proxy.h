@@ -1,17 +1,18 @@
-// The leader's work as a proxy: it holds long leases on shared keys from their owners, and grants short ones
-// on them to its share of the clients. An owner's load therefore grows with the number of sets.
+// The leader's work as a proxy. It keeps the sessions of its share of the clients, and every recall of their
+// read leases passes through it. It also holds leases on shared keys from their owners, and grants them on.
+// An owner's load therefore grows with the number of sets.
 //
-// Invariant: a client's lease never outlasts the set's lease on the same key.
-// - Before a renewal, the proxy recalls every key whose lease would not outlast that renewal.
-// - It acknowledges a recall only after its clients have, or their leases have expired.
-// - The log names every client that may have a lease. For one term, a new leader passes each recall to all of
-//   them.
+// Invariant: a session's term never outlasts this set's coverage of a slot in which it has a lease.
+// session_table.h and slot_coverage.h have the rules. The log names every session that may be valid.
 #pragma once
 
-#include "routing/lease_holder.h"
+#include "routing/lease_table.h"
 #include "server/directories/move_announcer.h"
-#include "server/leases/lease_grantor.h"
+#include "server/leases/coverage_renewer.h"
+#include "server/leases/holder_connections.h"
 #include "server/leases/lease_log.h"
+#include "server/leases/session_table.h"
+#include "server/leases/slot_coverage.h"
 
 namespace shoal {
 
@@ -22,21 +23,24 @@ class LeaseProxy {
 
   LeaseProxy(LeaderContext& context, Transport& transport, LeaseLog& log, HolderConnections& connections);
 
+  // After an error, the client chooses another proxy.
+  Task<Status> serve_renewal(const pb::SetRequest& request, ConnectionId connection_id,
+                             pb::SetResponse& response);
+  void end_session(std::uint64_t session_id);
   // Answers a valid proxy_read with the owner's reply. After an error, the client asks the owner.
   Task<Status> serve_read(const pb::SetRequest& request, Peer peer, SetReply& reply);
-  // Succeeds once no client of this set can answer under a lease on `key`.
-  Task<Status> serve_recall(LeaseKey key);
-  void acknowledge_recall(std::uint64_t session_id, const pb::ReadRecall& recall);
-  // As MoveAnnouncer::announce_move, for the clients that read the directory through this proxy.
+  // Succeeds once no session of this set can answer under a lease on the key.
+  Task<Status> serve_recall(const pb::ReadRecall& recall);
+  // As MoveAnnouncer::announce_move, for the sessions of this proxy that hold the directory.
   Task<> relay_move(const pb::DirectoryMove& move, std::uint64_t sender_id);
   void acknowledge_move(std::uint64_t session_id, const pb::RecallAcknowledgement& acknowledgement) {
     move_announcer_.acknowledge_move(session_id, acknowledgement);
   }
   void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
-    grantor_.count_valid_leases(counts);
+    sessions_.count_valid_leases(counts, context_.loop.now());
   }
 
-  // Asks the recorded clients to contact this set's next leader.
+  // Asks the logged sessions to contact this set's next leader.
   void announce_successor();
 
  private:
@@ -47,8 +51,22 @@ class LeaseProxy {
   };
 
   Task<Status> confirm_leadership();
-  [[nodiscard]] std::vector<std::uint64_t> list_recorded_clients() const;
-  Task<> remove_idle_client_records();
+  [[nodiscard]] std::vector<std::uint64_t> list_logged_sessions() const;
+  [[nodiscard]] bool is_session_logged(std::uint64_t session_id) const;
+  // Starts the renewals of the coverage. For a short time after that, it waits for their first replies.
+  Task<> wait_for_first_coverage();
+  // Requires is_session_logged, and update_coverage since the last suspension.
+  void renew_session(const pb::SetRequest& request, ConnectionId connection_id, pb::SetResponse& response);
+  Task<> remove_idle_sessions();
+
+  void update_coverage();
+  void extend_coverage(const pb::Coverage& coverage, MonotonicTime send_time);
+  void invalidate_slots(const SlotSet& slots);
+  void invalidate_key(const pb::ReadRecall& recall);
+  // For the leases that this proxy no longer holds itself.
+  void invalidate_keys(const LeaseList& ended_leases);
+  void push_entries(std::span<const SessionTable::Wait> waits);
+
   std::shared_ptr<ReadLease> find_grantable_lease(const LeasedRead& read);
   void grant_lease(const ReadLease& lease, const pb::SetRequest& request, ConnectionId connection_id,
                    SetReply& reply);
@@ -56,28 +74,24 @@ class LeaseProxy {
   void prefetch_subtree(InodeId inode_id, std::uint64_t session_id, pb::SetResponse& response);
   std::shared_ptr<Fetch> join_fetch(const LeasedRead& read);
   Task<> run_fetch(LeasedRead read, std::shared_ptr<Fetch> fetch);
-  // Sends `request` to the owner of its slot, or else to `set_id`. `read` is null for a renewal.
-  Task<SetReply> call_owner(SetId set_id, pb::SetRequest request, const LeasedRead* read);
-  Task<> renew_session(SetId set_id);
-  void end_expiring_sessions();
-  // `is_deferred` is for keys that have probably not changed. Before a change, their owner calls
-  // serve_recall, which pushes the recall.
-  void recall_from_clients(const LeaseList& ended_leases, bool is_deferred = false);
-  void add_move_watches(const LeaseKey& key);
+  void add_move_watches(InodeId directory_id, std::span<const std::uint64_t> session_ids);
 
   LeaderContext& context_;
   Transport& transport_;
   LeaseLog& log_;
   HolderConnections& connections_;
-  LeaseHolder holder_;
-  LeaseGrantor grantor_;
+  std::uint64_t reader_id_ = context_.loop.generate_random();  // The session id of its reads.
+  LeaseTable cache_{kMaxCacheSize};
+  SlotCoverage coverage_;
+  std::uint64_t incarnation_id_;  // Of the coverage.
+  std::optional<MonotonicTime> coverage_start_time_;
+  Notifier coverage_extended_{context_.loop};
+  SessionTable sessions_;
+  Notifier position_acknowledged_{context_.loop};
   MoveAnnouncer move_announcer_;
-  MonotonicTime takeover_time_;
-  std::vector<std::uint64_t> inherited_client_ids_;
-  MonotonicTime min_expiry_time_ = MonotonicTime::max();  // No session with an owner expires earlier.
   std::uint64_t fetch_count_ = 0;
   std::map<LeasedRead, std::shared_ptr<Fetch>> fetches_;
-  std::set<SetId> renewed_set_ids_;  // Each has a task that runs renew_session.
+  CoverageRenewer coverage_renewer_;
   TaskScope tasks_;
 };
 

@@ -25,10 +25,7 @@ Task<std::optional<SetReply>> lease_read(SetLeader& leader, const LeaderCall& ca
   LeaderCall nested_call{call.connection_id, request, {}, reply};
   const Status status =
       co_await (request.has_read_chunk() ? find_operation(request)->serve : serve_read)(leader, nested_call);
-  const pb::LeaseGrant& grant = reply.response.lease();
-  if (!status || grant.session_epoch() != call.reply.response.lease().session_epoch() ||
-      grant.has_lifetime_ms())
-    co_return std::nullopt;
+  if (!status || !reply.response.has_lease()) co_return std::nullopt;
   co_return std::move(reply);
 }
 

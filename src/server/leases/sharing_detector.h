@@ -32,8 +32,7 @@ class SharingDetector {
     }
     // A client reads an inode through its proxy only if the inode or its entry is shared.
     const bool follows_shared_key = request.lease_request().proxy_set_id() != kNoSet && !request.has_lookup();
-    if (follows_shared_key || (target.is_directory && request.lease_request().is_recurring()))
-      readers.count = kFileReaderCount;
+    if (follows_shared_key) readers.count = kFileReaderCount;
     return readers.count >= (target.is_directory ? kDirectoryReaderCount : kFileReaderCount);
   }
 

@@ -23,11 +23,9 @@ constexpr std::uint64_t kCapacityBytesPerChange = std::uint64_t{32} * 256;
 
 }  // namespace
 
-MoveSender::MoveSender(LeaderContext& context, LeaseManager& leases, WatchTable& watches,
-                       ShortLeaseManager& short_leases, FileUseLog& file_uses,
-                       DirectoryTimeReporter& directory_times)
+MoveSender::MoveSender(LeaderContext& context, WatchTable& watches, ShortLeaseManager& short_leases,
+                       FileUseLog& file_uses, DirectoryTimeReporter& directory_times)
     : context_(context),
-      leases_(leases),
       watches_(watches),
       short_leases_(short_leases),
       file_uses_(file_uses),
@@ -344,8 +342,6 @@ Task<Status> MoveSender::try_hand_off(SlotSet slots, std::uint64_t batch_change_
   has_stopped_grants_ = true;
   const bool had_short_leases = co_await short_leases_.drain(ShortLeaseManager::Transfer::kHandoff, slots);
   if (had_short_leases) co_return {};
-  if (const std::optional<pb::OutgoingMove>& outgoing = context_.moves.get_outgoing())
-    leases_.announce_successor(slots, outgoing->move().destination().id());
   // If the state machine finds the backlog too large, the next batch sends it while no mutation is admitted.
   pacer_.limit_mutations(0);
   transfer_.handoff_time = context_.loop.now();

@@ -4,7 +4,6 @@
 
 #include "server/directories/directory_time_reporter.h"
 #include "server/gc/file_use_log.h"
-#include "server/leases/lease_manager.h"
 #include "server/leases/short_lease_manager.h"
 #include "server/leases/watch_table.h"
 #include "server/migration/move_pacer.h"
@@ -15,8 +14,8 @@ namespace shoal {
 
 class MoveSender {
  public:
-  MoveSender(LeaderContext& context, LeaseManager& leases, WatchTable& watches,
-             ShortLeaseManager& short_leases, FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
+  MoveSender(LeaderContext& context, WatchTable& watches, ShortLeaseManager& short_leases,
+             FileUseLog& file_uses, DirectoryTimeReporter& directory_times);
 
   // Starts the move if it is new, and cancels it if so ordered, and waits briefly for its end.
   Task<Result<pb::MoveStatus>> run_move(const pb::SetRequest& request);
@@ -82,7 +81,6 @@ class MoveSender {
   Task<Status> advance(pb::MovePhase phase);
 
   LeaderContext& context_;
-  LeaseManager& leases_;
   WatchTable& watches_;
   ShortLeaseManager& short_leases_;
   FileUseLog& file_uses_;

@@ -32,8 +32,15 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
   pb::SetRequest request;
   request.set_session_id(call.request.session_id());
   *request.mutable_relay_move() = move;
-  for (const SetId set_id : leader.leases.list_watching_proxies(move.directory_id())) {
-    if (!context.router.is_unreachable(set_id))
+  for (const auto& [set_id, holders] : leader.leases.list_watching_proxies(move.directory_id())) {
+    auto& holder_ids = *request.mutable_relay_move()->mutable_holder_ids();
+    holder_ids.Clear();
+    for (const std::uint64_t session_id : holders.session_ids()) {
+      if (session_id != request.session_id() &&
+          !leader.move_announcer.has_watch(move.directory_id(), session_id))
+        holder_ids.Add(session_id);
+    }
+    if ((holders.has_proxied_leases() || !holder_ids.empty()) && !context.router.is_unreachable(set_id))
       relays.spawn(relay_move(context.router, set_id, request, pending_count, finished));
   }
   co_await leader.move_announcer.announce_move(move, call.request.session_id(), call.request.slot());

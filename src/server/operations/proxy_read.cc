@@ -1,4 +1,4 @@
-// Answers a read for its owner, and renews the sender's leases from this proxy.
+// Answers a read for its owner, and renews the sender's session if the reply has a lease.
 #include "server/service/operation_list.h"
 #include "server/service/serving.h"
 

@@ -6,8 +6,7 @@ namespace shoal {
 namespace {
 
 Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
-  const pb::ReadRecall& recall = call.request.recall_read_lease();
-  return leader.proxy.serve_recall({recall.inode_id(), recall.name()});
+  return leader.proxy.serve_recall(call.request.recall_read_lease());
 }
 
 }  // namespace

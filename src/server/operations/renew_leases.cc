@@ -1,5 +1,5 @@
-// Renews the logged watches of each holder, and applies its releases. A proxy either relays its clients'
-// heartbeats with it, or renews its own read leases.
+// Renews the logged watches of each holder, and applies its releases. A proxy relays its clients'
+// heartbeats with it.
 #include "base/common/safety_rule.h"
 #include "protocol/file_cache_rules.h"
 #include "server/admission/field_validation.h"
@@ -50,8 +50,6 @@ Task<Status> serve_request(SetLeader& leader, LeaderCall& call) {
     leader.watches.apply_releases(holder.holder_id(), holder.releases(), /*is_logged=*/false);
     leader.watches.renew_holder(holder.holder_id(), renewal);
   }
-  if (call.request.lease_request().proxy_set_id() != kNoSet && !request.has_relayed_incarnation_id())
-    leader.leases.renew_proxy_session(call.request, call.connection_id, call.reply.response);
   co_return {};
 }
 

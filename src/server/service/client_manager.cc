@@ -100,6 +100,10 @@ Task<Status> ClientManager::add_lease_and_lock_counts(pb::ActivityReport& report
     return *client;
   };
   absl::flat_hash_map<std::uint64_t, std::uint32_t> read_lease_counts;
+  // A mark outlasts its sessions.
+  for (const auto& [client_id, client] : clients) {
+    if (!client->has_ended()) read_lease_counts[client_id] = 0;
+  }
   leases_.count_read_leases(read_lease_counts);
   proxy_.count_read_leases(read_lease_counts);
   for (const auto& [client_id, count] : read_lease_counts) get_client(client_id).set_read_lease_count(count);

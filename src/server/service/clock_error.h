@@ -9,9 +9,4 @@ constexpr Duration add_clock_error(Duration term) {
   return term * (100 + 2 * kMaxClockRateErrorPercent) / 100;
 }
 
-// Returns a duration that ends within `term` on every clock.
-constexpr Duration subtract_clock_error(Duration term) {
-  return term * 100 / (100 + 2 * kMaxClockRateErrorPercent);
-}
-
 }  // namespace shoal

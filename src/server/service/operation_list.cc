@@ -61,11 +61,12 @@ std::span<const Operation* const> list_operations() {
       &kRecoverTransactionOperation,
       &kRelayMoveOperation,
       &kReleaseEvictedClientOperation,
-      &kReleaseReadLeaseOperation,
       &kReleaseWriteLeaseOperation,
       &kRenewAppendOperation,
+      &kRenewCoverageOperation,
       &kRenewHandlesOperation,
       &kRenewPageLeaseOperation,
+      &kRenewSessionOperation,
       &kRenewLeasesOperation,
       &kRepairDirectoryOperation,
       &kReportClosedFilesOperation,
@@ -95,14 +96,15 @@ std::span<const Operation* const> list_operations() {
 
 std::span<const MaintenanceOperation* const> list_maintenance_operations() {
   static constexpr std::array kOperations{
-      &kAbortWideningOperation,      &kAdoptMovesOperation,       &kAdvanceMoveOperation,
-      &kBeginWideningOperation,      &kCollectGarbageOperation,   &kCountInodesOperation,
-      &kDefragmentChunkOperation,    &kExpireFileLocksOperation,  &kExpireOpenWritesOperation,
-      &kFenceWriteLeaseOperation,    &kFinishTruncationOperation, &kFinishWideningOperation,
-      &kInstallEntriesOperation,     &kMarkRecordOperation,       &kRaiseClockOperation,
-      &kRecordProxyClientsOperation, &kRecordSilencesOperation,   &kRemoveNarrowEntriesOperation,
-      &kSetShareLeaseOperation,      &kUpdateLeasesOperation,     &kAdvanceCatalogsOperation,
-      &kCollectHistoryOperation,     &kUpdateRetentionsOperation, &kVerifySnapshotsOperation,
+      &kAbortWideningOperation,       &kAdoptMovesOperation,         &kAdvanceMoveOperation,
+      &kBeginWideningOperation,       &kCollectGarbageOperation,     &kCountInodesOperation,
+      &kDefragmentChunkOperation,     &kExpireFileLocksOperation,    &kExpireOpenWritesOperation,
+      &kFenceWriteLeaseOperation,     &kFinishTruncationOperation,   &kFinishWideningOperation,
+      &kInstallEntriesOperation,      &kMarkRecordOperation,         &kRaiseClockOperation,
+      &kRaiseCoverageTermOperation,   &kRecordProxyClientsOperation, &kRecordSilencesOperation,
+      &kRemoveNarrowEntriesOperation, &kSetShareLeaseOperation,      &kUpdateLeasesOperation,
+      &kAdvanceCatalogsOperation,     &kCollectHistoryOperation,     &kUpdateRetentionsOperation,
+      &kVerifySnapshotsOperation,
   };
   return kOperations;
 }

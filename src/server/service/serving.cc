@@ -26,8 +26,7 @@ Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_f
     leader.move_announcer.add_watch(response.outcome().attributes().inode_id(), request.session_id(),
                                     call.connection_id);
   if (request.has_lease_request()) {
-    std::optional<std::string> unmarked_key =
-        leader.leases.grant_read_lease(request, call.connection_id, response);
+    std::optional<std::string> unmarked_key = leader.leases.grant_read_lease(request, response);
     if (unmarked_key && may_wait_for_mark) {
       response.Clear();
       co_await leader.leases.wait_for_mark(*std::move(unmarked_key));

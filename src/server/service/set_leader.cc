@@ -18,7 +18,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
       file_uses(context, transport, overload),
       watches(context, lease_log, connections),
       write_leases(context, lease_log, connections, watches, overload),
-      leases(context, connections, file_uses),
+      leases(context, file_uses),
       proxy(context, transport, lease_log, connections),
       short_leases(context, transport),
       move_announcer(transport),
@@ -44,7 +44,7 @@ SetLeader::SetLeader(SetStateMachine& machine, ReplicatedLog& log, Transport& tr
             return transport.describe_connection(connection_id).has_value();
           }),
       lock_holders(context, connections),
-      move_sender(context, leases, watches, short_leases, file_uses, directory_times) {
+      move_sender(context, watches, short_leases, file_uses, directory_times) {
   widener.start_pending_widenings();
   directory_times.start_pending_report();
 }

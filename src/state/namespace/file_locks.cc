@@ -3,6 +3,7 @@
 #include "protocol/file_lock_rules.h"
 
 #include "state/namespace/inodes.h"
+#include "state/namespace/leases.h"
 #include "state/namespace/records.h"
 #include "state/namespace/stripe_state.h"
 
@@ -109,6 +110,7 @@ Status expire_file_locks(SetState& state, const pb::ExpireFileLocks& request) {
     if (has_exclusive_lock(record->locks())) SHOAL_TRY(fence_chunk_writes(state, inode_id));
     // The holder of a shared lock may be writing too.
     if (state.command_version >= 2) SHOAL_TRY(expire_all_open_writes(state, inode_id));
+    outdate_read_mark(state, inode_id);
     record->clear_locks();
     record->clear_locked_since();
     record->set_renewed_at(state.get_clock());

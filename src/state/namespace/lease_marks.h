@@ -1,7 +1,7 @@
 // The entries and inodes that may be leased. It writes through to the Store, and mirrors the marks in memory.
 //
 // Invariant: while a lease is valid its record is marked, and no command changes what a mark covers. The
-// leader therefore recalls the leases and removes the mark first. A mark names every client or proxy that
+// leader therefore recalls the leases and removes the mark first. A mark names every session or proxy that
 // may hold such a lease, so a new leader or owner can recall it too.
 #pragma once
 
@@ -19,8 +19,13 @@ namespace shoal {
 
 inline bool is_write_mark(const pb::LeaseMark& mark) { return mark.writer_session_id() != 0; }
 inline bool is_shared_mark(const pb::LeaseMark& mark) { return mark.max_proxy_set_id() != 0; }
-inline bool names_client(const pb::LeaseMark& mark, std::uint64_t client_id) {
-  return std::ranges::count(mark.client_ids(), client_id) != 0;
+inline bool is_revoked_mark(const pb::LeaseMark& mark) {
+  return mark.silence_ms() != 0 || mark.is_outdated();
+}
+inline bool names_holder(const pb::LeaseMark& mark, const pb::LeaseHolder& holder) {
+  return std::ranges::any_of(mark.holders(), [&](const pb::LeaseHolder& named) {
+    return named.session_id() == holder.session_id() && named.proxy_set_id() == holder.proxy_set_id();
+  });
 }
 
 // Every `key` is that of the marked entry or inode.

@@ -8,9 +8,12 @@
 #include "protocol/lease_names.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/inodes.h"
+#include "state/namespace/legacy_leases.h"
 
 namespace shoal {
 namespace {
+
+constexpr std::uint32_t kFirstSessionCommandVersion = 5;
 
 bool is_conflicting(const pb::LeaseMark& mark, const InodeAccess& access, std::uint64_t write_lease_id) {
   if (is_write_mark(mark)) return access.uses_content && mark.marked_at() != write_lease_id;
@@ -71,27 +74,43 @@ absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state
 }
 
 void mark_record(SetState& state, const pb::MarkRecord& request) {
+  if (state.command_version < kFirstSessionCommandVersion) return mark_record_with_term(state, request);
+  const pb::LeaseMark& added = request.mark();
   const pb::LeaseMark* existing = state.leases.find(request.key());
-  pb::LeaseMark mark = request.mark();
-  mark.set_marked_at(state.get_clock());
-  if (existing != nullptr) {
-    if (is_write_mark(*existing) || is_shared_mark(*existing) != is_shared_mark(mark)) return;
-    for (const std::uint64_t client_id : existing->client_ids()) {
-      if (!names_client(request.mark(), client_id)) mark.add_client_ids(client_id);
-    }
-    if (existing->term_ms() >= mark.term_ms() && existing->max_proxy_set_id() >= mark.max_proxy_set_id() &&
-        existing->client_ids_size() == mark.client_ids_size())
-      return;
-    mark.set_marked_at(existing->marked_at());
-    mark.set_term_ms(std::max(mark.term_ms(), existing->term_ms()));
-    mark.set_max_proxy_set_id(std::max(mark.max_proxy_set_id(), existing->max_proxy_set_id()));
+  if (existing != nullptr && is_write_mark(*existing)) return;
+  pb::LeaseMark mark = existing != nullptr ? *existing : added;
+  if (existing == nullptr) mark.set_marked_at(state.get_clock());
+  for (const pb::LeaseHolder& holder : added.holders()) {
+    if (!names_holder(mark, holder)) *mark.add_holders() = holder;
   }
+  mark.set_max_proxy_set_id(std::max(mark.max_proxy_set_id(), added.max_proxy_set_id()));
+  if (mark.lifetime_ms() != added.lifetime_ms()) mark.clear_lifetime_ms();
   state.leases.put(request.key(), mark);
 }
 
-void remove_read_mark(SetState& state, const std::string& key) {
-  const pb::LeaseMark* mark = state.leases.find(key);
-  if (mark != nullptr && !is_write_mark(*mark)) state.leases.remove(key);
+void remove_revoked_marks(SetState& state, const pb::SetCommand& command) {
+  for (int index = 0; index < command.revoked_keys_size(); ++index) {
+    const std::string& key = command.revoked_keys(index);
+    const pb::LeaseMark* mark = state.leases.find(key);
+    if (mark == nullptr || is_write_mark(*mark)) continue;
+    const bool has_moved = index < command.revoked_slot_epochs_size() &&
+                           command.revoked_slot_epochs(index) != get_slot_epoch(state, key);
+    if (!has_moved) state.leases.remove(key);
+  }
+}
+
+void outdate_read_mark(SetState& state, InodeId inode_id) {
+  const std::string key = make_inode_key(inode_id);
+  const pb::LeaseMark* existing = state.leases.find(key);
+  if (existing == nullptr || is_write_mark(*existing) || state.command_version < kFirstSessionCommandVersion)
+    return;
+  pb::LeaseMark mark = *existing;
+  mark.set_is_outdated(is_enforced(SafetyRule::kRecallOutdatedMarks));
+  state.leases.put(key, mark);
+}
+
+std::uint64_t get_slot_epoch(const SetState& state, const std::string& key) {
+  return state.get_slot_map().find_owner(*find_record_slot(key, std::nullopt)).epoch;
 }
 
 std::uint64_t get_sender_id(const pb::SetRequest& request) {

@@ -18,10 +18,15 @@ absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state
                                                            const pb::SetRequest& request,
                                                            const ReadSet& reads);
 
-// Marks a record for read leases, or adds holders to its mark and lengthens its term.
+// Marks a record for read leases, or adds holders to its mark.
 void mark_record(SetState& state, const pb::MarkRecord& request);
-// The leader has established that no read lease on `key` is valid.
-void remove_read_mark(SetState& state, const std::string& key);
+// Removes the marks of the command's revoked_keys. The leader has established that no read lease on them is
+// valid, unless their slot has moved since.
+void remove_revoked_marks(SetState& state, const pb::SetCommand& command);
+// For a change of the inode that cannot wait for a recall. Its leader, or any later one, recalls afterwards.
+void outdate_read_mark(SetState& state, InodeId inode_id);
+// Returns the epoch of the slot of `key`, which is that of an entry or an inode.
+std::uint64_t get_slot_epoch(const SetState& state, const std::string& key);
 
 // Returns the session whose own write lease does not block `request`, or 0.
 std::uint64_t get_sender_id(const pb::SetRequest& request);

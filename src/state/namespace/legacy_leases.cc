@@ -90,4 +90,23 @@ Status list_watcher(SetState& state, const pb::SetRequest& request) {
   return {};
 }
 
+void mark_record_with_term(SetState& state, const pb::MarkRecord& request) {
+  const pb::LeaseMark* existing = state.leases.find(request.key());
+  pb::LeaseMark mark = request.mark();
+  mark.set_marked_at(state.get_clock());
+  if (existing != nullptr) {
+    if (is_write_mark(*existing) || is_shared_mark(*existing) != is_shared_mark(mark)) return;
+    for (const std::uint64_t client_id : existing->client_ids()) {
+      if (std::ranges::count(request.mark().client_ids(), client_id) == 0) mark.add_client_ids(client_id);
+    }
+    if (existing->term_ms() >= mark.term_ms() && existing->max_proxy_set_id() >= mark.max_proxy_set_id() &&
+        existing->client_ids_size() == mark.client_ids_size())
+      return;
+    mark.set_marked_at(existing->marked_at());
+    mark.set_term_ms(std::max(mark.term_ms(), existing->term_ms()));
+    mark.set_max_proxy_set_id(std::max(mark.max_proxy_set_id(), existing->max_proxy_set_id()));
+  }
+  state.leases.put(request.key(), mark);
+}
+
 }  // namespace shoal

@@ -16,4 +16,7 @@ Status fence_write_mark(SetState& state, const pb::WriteLease& lease);
 
 Status list_watcher(SetState& state, const pb::SetRequest& request);
 
+// As mark_record, for the log entries of disk formats up to 6, whose marks had a term and named no proxy.
+void mark_record_with_term(SetState& state, const pb::MarkRecord& request);
+
 }  // namespace shoal

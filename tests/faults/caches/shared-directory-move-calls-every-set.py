@@ -1,4 +1,4 @@
-"""The rename or removal of a directory that one other mount polls is relayed to every set, not just to its proxy."""
+"""The rename or removal of a directory that a few mounts poll is relayed to every set, not just to their proxies."""
 # Properties: seconds=20 cores=1
 import os
 import time
@@ -6,21 +6,21 @@ import time
 from harness import Cluster, log, run_test
 
 SERVER_COUNT = 24
-MOUNT_COUNT = 2
+MOUNT_COUNT = 5  # The pollers make the directory shared.
 POLL_COUNT = 3
-POLL_PERIOD_SECONDS = 2.5  # Makes the directory shared.
+POLL_PERIOD_SECONDS = 2.5
 
 
 def test_relay_count():
     cluster = Cluster()
     cluster.create_volume(SERVER_COUNT)
-    owner, poller = (cluster.mount_volume(f"m{index}") for index in range(MOUNT_COUNT))
+    owner, poller, *other_pollers = (cluster.mount_volume(f"m{index}") for index in range(MOUNT_COUNT))
     os.mkdir(f"{owner}/task")
     os.chdir(f"{poller}/task")
     try:
         for _ in range(POLL_COUNT):
             time.sleep(POLL_PERIOD_SECONDS)
-            assert not os.path.exists(f"{poller}/task/output")
+            assert not any(os.path.exists(f"{mount}/task/output") for mount in (poller, *other_pollers))
         os.rename(f"{owner}/task", f"{owner}/finished")
         assert os.getcwd() == f"{poller}/finished"
     finally:
