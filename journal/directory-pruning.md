@@ -27,6 +27,8 @@ The mount tries it for the intent, for the announcement, and for a LOOKUP that f
 | The kernel answers walks | 52 | 11 | 0.22 |
 | And pruning | 48 | 49 | 1.01 |
 
+On an idle machine, three runs with pruning gave 207 to 221 without the remote `stat`, and 188 to 190 with it: a ratio of 0.86 to 0.91.
+
 ## Limits
 
 - The evicted files lose their pages in the kernel, though not the mount's read cache. So a tree of over 1,024 nodes, or with 256 in one directory, is moved instead.

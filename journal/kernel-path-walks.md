@@ -73,6 +73,30 @@ Rows marked ! give wrong answers, and are upper bounds.
 
 The mount polls only after an immediate reply, when its last 8 requests came from one thread and a core is spare. So a loaded mount pays nothing.
 
+## Result
+
+With the [leased times of busy directories](busy-directory-times.md), [one request for a small file](small-file-reads.md) and the shorter commit path. Each row turns one part off; three alternating runs.
+
+| The mix | Kernel requests | Mounts' µs | Publishes/s |
+|---|--:|--:|--:|
+| **Default** | **18.9 to 19.3** | **1,352 to 1,398** | **4,475 to 4,670** |
+| No timeouts at all | 60.3 to 60.8 | 2,971 to 3,147 | 3,431 to 3,734 |
+| No `ReplyQueue` | 19.3 to 19.4 | 1,296 to 1,451 | 4,143 to 4,550 |
+| No `NamePrefetcher` | 19.1 to 19.3 | 1,354 to 1,382 | 4,307 to 4,451 |
+| No content with a lookup | 19.0 to 19.4 | 1,369 to 1,461 | 4,335 to 4,628 |
+
+| | Default | No timeouts |
+|---|--:|--:|
+| Main job with growth and a leader's kill, publishes/s | 4,133 to 4,573 | 3,414 to 3,501 |
+| Its longest stall, ms | 291 to 320 | 308 to 315 |
+| Directories published by a rename, a second | 207 to 221 | 197 to 206 |
+
+We expected to delete `ReplyQueue`, which has less than half of its requests left, and `NamePrefetcher`, which reads `/proc` during a publish. Their medians are worth 8% and 5% of the rate, so both stay.
+The variants ran in the table's order, and later ones may have been slower for that reason. The poll changes nothing for one thread's publishes, which wait for commits: 370 to 393 against 365 to 380 a second.
+
+The goals were 18 requests and 1,000 µs. Of the 19, GETATTR has 5.7 and LOOKUP 4.8: files and missing names get no timeout, and each own change revokes its directory's grant.
+The busiest server's loop is at 92%. The mount's profile is flat apart from wakeups and context switches. Reads of `/proc` take about 5%: for a file's first WRITE, and for a busy directory without a lease.
+
 ## What was wrong in the prototype
 
 | Guess | Finding | Now |
@@ -82,6 +106,8 @@ The mount polls only after an immediate reply, when its last 8 requests came fro
 | An entry without a lease must expire | The notification needs the parent's lock. Its holder waited for the timeout, which raised the main job's longest stall from 0.3 to 0.4 s | After 0.5 ms the mount also fetches the entry. Only a changed one is waited for |
 | A young directory's entry is worth caching | `mkdir`, one file and `rename` left an entry in the busy destination, for which each walk there waited | It needs 16 walks, and a rename or `rmdir` queues its notification at once |
 | A short lease covers an entry until its recall | The server does keep it after its holder's own change, but sends no recall for that change | An own rename or `rmdir` ends the entry's lease |
+| A caller that is runnable soon resumes | One under `SCHED_IDLE` on a busy CPU delayed every walk through the parent of a renamed directory by up to 5.6 s | An own thread's failed revalidation unhashes that dentry, which takes no lock. The same test then saw at most 0.5 s |
+| No process enters a directory without a request | A `chdir` under a grant, just after the periodic scan, was never found on an idle mount | The scan repeats while grants exist |
 | A guard can have 512 slots | `fs.aio-max-nr` then admits 127 mounts | 16 events, which grow to 64 and 256 |
 | The flag alone proves that the guard covers a reply | The process can stop between the check of the lease and the read of the flag | The clock is read after the flag |
 

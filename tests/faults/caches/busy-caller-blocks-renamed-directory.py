@@ -1,5 +1,5 @@
 """A process looks up a directory and then only computes, so it never shows that it has applied the entry timeout.
-After another mount has renamed that directory, calls in its parent must still return. With --control, it sleeps.
+After another mount has renamed that directory, a lookup of its new name must still return. With --control, it sleeps.
 """
 # Properties: seconds=8 cores=2
 import concurrent.futures
@@ -12,6 +12,7 @@ from harness.kernel_cache import METRICS_OPTION, call_until_cached
 
 
 def look_up_and_compute(parent, has_looked_up):
+    os.open("old", os.O_PATH, dir_fd=parent)  # The kernel then cannot evict the dentry.
     call_until_cached(lambda: os.stat("old", dir_fd=parent))
     # mkdir always revalidates its last name, and sends no further request.
     try:
@@ -32,11 +33,11 @@ def check_calls():
     multiprocessing.Process(target=look_up_and_compute, args=(parent, has_looked_up), daemon=True).start()
     require_within(lambda: has_looked_up.value, 60, "the process has looked up the directory")
     os.rename(remote.path + "/parent/old", remote.path + "/parent/new")
-    call = concurrent.futures.ThreadPoolExecutor().submit(os.access, "old", os.F_OK, dir_fd=parent)
-    if not concurrent.futures.wait([call], 60).done:
-        return "a call in the parent did not return"
-    if call.result():
-        return "a call found the old name"
+    call = concurrent.futures.ThreadPoolExecutor().submit(os.access, "new", os.F_OK, dir_fd=parent)
+    if not concurrent.futures.wait([call], 30).done:
+        return "the lookup of the new name did not return"
+    if not call.result() or os.access("old", os.F_OK, dir_fd=parent):
+        return "the directory has its old name"
 
 
 run_test(check_calls)
