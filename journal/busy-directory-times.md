@@ -27,17 +27,29 @@ The [specification](specifications/architecture.md#times-of-a-wide-directory) ha
 
 - **Exact times come first.** If any change made a directory busy, `touch d/x; tar c d` would report "file changed as we read it". So a read ends the attachments, and only frequent such reads make it busy. The sole writer's lease stays for the same reason.
 - **Only attached sets are asked.** Each was attached for a change, so the cost is at most two requests for each change, whatever the number of sets. The list is only in the leader's memory: logging it would cost a commit for each attachment. After a takeover, the first read asks every set.
-- **Each call gives a later time.** A constant time ahead would hide a change between two calls. Only a mount that is itself changing the directory lets its kernel keep the time, for 50 ms, and a listing ends that. So a program that caches a listing under the directory's time is right by construction.
-- **The home waits for the final time.** Raising its clock by the lead instead would spread to every set, and date new files in the future.
+- **Each call gives a later time,** so a program that caches a listing under the directory's time is right by construction.
+- **No reported time is stored.** The final time is that of the last change, although that is a step back. Without a lead, each later change still exceeds every reported time.
 - **The home schedules the reports,** 25 ms apart. A fixed period for each set would give 133 times the load, and a probability needs the rate. With 60 ms, random arrivals would end a busy state by mistake every few seconds (computed).
-- **An outage makes the directory busy.** A walk cannot be told from a `stat`, and must not wait for an unrelated set. That ends the expected failures `outage-blocks-container-stat-of-file` and `replaced-parent-link-gives-old-mtime`, with the code that resolved a caller's path a second time.
+- **In an outage, `stat` waits.** So the mount still needs the code that tells it from a walk, but only then.
 - **The look at the caller stays for a directory without a lease on its times.** It is only an optimization now. Narrow directories need it, and without it each walk through a slowly changing wide one would cost two commits at the home.
 
 ## What clocks decide
 
-A client's estimate of the servers' time only decides how the reported time compares with the times of files. That each change advances it, and that it never decreases on one mount, needs no clock.
+A client's estimate of the servers' time only decides how the reported time compares with the times of files. That each change alters it, and that the final time is exact, needs no clock.
 A delayed reply used to set that estimate back by its delay. It now moves only as far as the reply's sending and arrival require.
 
 ## Wrong guesses
 
-- The first version gave up on a set as soon as the router called it unreachable, which takes 0.3 s. A failover then changed the time of an unchanged directory (`failover-of-deferring-set`). It now waits 3 s, once for each outage.
+The first version kept times that never decrease: it reported the current time and 50 ms, let a writer's kernel cache that, and stored the home's time at the end of the busy state.
+It also made a directory busy when an attached set was down, which removed the resolution of callers' paths. All of its own tests passed. A model that tested it independently found:
+
+| Test | Result | Cause |
+|---|---|---|
+| `make-skips-rebuild-after-job` | A source that was edited 0.1 s after the last change was older than the directory, for good, in 10 of 10 rounds | The stored time was the end of the busy state |
+| `outage-makes-old-directory-look-new` | The time became that of the end of an outage | The same |
+| `failed-change-replaces-directory-mtime` | 40 failed calls of `rmdir` replaced a time that `tar` had set | An attachment counted as a change |
+| `busy-directory-stat-misses-change` | 1,750 of 2,000 calls missed a create, and 419 went back within one thread | The kernel's cache. It keeps the first of two concurrent replies |
+| `tar-fails-after-job` | "File changed as we read it" in 10 of 10 rounds | The times were not yet final. `opendir` now waits |
+
+So "never lag", "never go back" and "no lasting error" cannot all hold without asking the sets: whoever reports the current time cannot know that the last change has passed.
+The step back is the one that harmed no program.

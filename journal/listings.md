@@ -80,3 +80,16 @@ a second. In the large one a hit reads the entry and the inode from RocksDB, on 
 | The same, with separate slots for absent keys | No difference beyond the noise (busy machine) |
 
 None was kept: the cache takes 29 MiB, and what the table options cost in index size and compaction was not measured.
+
+## A wide directory that has become small
+
+On 12 sets, each listing of a directory with 10 entries cost two requests to every set if it had once had 2,100.
+
+| Option | Result |
+|---|---|
+| Make it narrow again | Not built. "Wide is final" is what lets every set refuse a narrow name without a log entry, and what revivals rely on |
+| The client caches the listing under the directory's time | Not built. Each change would still cost each polling mount a request to every set |
+| The home logs which slots hold entries | Not built. It enlarges every reply with the directory's attributes, and 10 entries still need 7 sets |
+| The home's leader keeps the entries in memory (chosen) | One request. The acquisition of the share lease asks the sets that have changed the directory anyway, and their replies bring their entries |
+
+A new copy costs a commit on every set, so a client asks for one only at its third small listing. A listing acquires the lease only while that cannot make the directory busy.

@@ -94,6 +94,14 @@ The kernel sends the same request for `stat` and for a permission check. With a 
 Without one, reading the [times](architecture.md#times-of-a-wide-directory) can cost commits, so the mount reads the caller's system call from `/proc`. It answers `open`,
 `rename`, `mkdir` and the like from the lease on the directory's permissions. It reads the times for any other or unknown call, and once the directory gets 16 checks a second.
 
+While a set that may have changed the directory is down, the times are unknown, and the mount resolves the caller's path to learn whether the directory is the target of a `stat`.
+For these callers every permission check may be one, so their paths wait for that set:
+
+- A caller that the mount [may not trace](../../docs/mount.md#permission-to-trace), as one outside its PID namespace. Mount as root on the host to avoid that.
+- A 32-bit call, or one through `io_uring`.
+- A `stat` whose target is on another file system, such as overlayfs.
+- A `stat` whose path has a magic link of `/proc`. For a caller with another root directory or mount namespace, also one whose relative path has an absolute link, or leaves the directory that its leading `..` components reach. Those components may not cross a mount point or start at a root directory.
+
 ### Names of waiting threads
 
 The kernel looks up the names of a create or a rename under the directory's lock. While one thread changes a wide directory, the mount reads

@@ -41,7 +41,7 @@ Task<Result<Attributes>> Volume::get_status(std::string_view path, LastSymlink l
     SHOAL_CO_ASSIGN(inode, co_await get_attributes(path, last_symlink));
     may_lack_writes = client_.get_write_queue(inode.inode_id)->has_writes();
   }
-  co_return inode;
+  co_return map_missing_inode(co_await client_.complete_times(std::move(inode)));
 }
 
 Task<Result<std::string>> Volume::read_symlink(std::string_view path) {

@@ -21,6 +21,12 @@ inline void set_change_time(pb::Attributes& attributes, Timestamp timestamp, std
   attributes.set_changed_at(timestamp != static_cast<Timestamp>(file_time) ? timestamp : 0);
 }
 
+// For a directory. False if its modification time was given by a caller.
+inline bool has_derived_modification_time(const pb::Attributes& attributes) {
+  return attributes.directory().modified_at() - attributes.modification_time() ==
+         get_inode_version(attributes) - attributes.change_time();
+}
+
 // `decision` is part of an Outcome.
 inline std::int64_t get_file_time(const pb::Decision& decision) {
   return static_cast<std::int64_t>(decision.timestamp() - decision.clock_offset());

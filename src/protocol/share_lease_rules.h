@@ -1,13 +1,9 @@
 // Where a directory's modification and change times come from; see server/directories/share_leases.h.
 #pragma once
 
-#include "base/common/units.h"
 #include "proto/namespace.pb.h"
 
 namespace shoal {
-
-// A busy directory's times are this much ahead of the current time, so that a kernel can cache them as long.
-constexpr Duration kBusyTimeLead = 50ms;
 
 enum class TimeSource : std::uint8_t {
   kInode,       // Its times have every change.

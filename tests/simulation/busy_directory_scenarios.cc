@@ -122,9 +122,9 @@ void run_failover_of_deferring_set(Simulation& simulation) {
     simulation.run_for(30s);
   }
   test_bed.get_cluster().find_leader(kDeferringSetId)->machine.lose_power();
-  expect_true(
-      expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat").version == version,
-      "a wide directory's times lack a change that is 30 s old");
+  const Attributes directory = expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
+  expect_true(expect_value(simulation.run_task(reader.complete_times(directory)), "stat").version == version,
+              "a wide directory's times lack a change that is 30 s old");
   test_bed.get_cluster().start_all_nodes();
   test_bed.verify_convergence();
 }

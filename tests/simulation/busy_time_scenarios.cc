@@ -11,7 +11,7 @@ namespace {
 
 using Request = pb::SetRequest;
 
-// Two clients create files in turn. After each create, `reader` must find a later time.
+// Two clients create files in turn. After each create, `reader` must find another time.
 class BusyTestBed : public ShareTestBed {
  public:
   using ShareTestBed::ShareTestBed;
@@ -20,7 +20,8 @@ class BusyTestBed : public ShareTestBed {
   std::int64_t change_directory() {
     const auto set_id = static_cast<SetId>(++change_count_ % get_cluster().get_options().set_count + 1);
     const Attributes file = run_call(create_entry(change_count_ % 2 == 0 ? writer : other_writer, set_id));
-    expect_later_time(reader);
+    latest_file_time = std::max(latest_file_time, file.modification_time);
+    expect_new_time(reader);
     return file.modification_time;
   }
   void change_until_leased() {
@@ -32,9 +33,12 @@ class BusyTestBed : public ShareTestBed {
   bool is_busy() { return read_status(reader).modification_time != read_status(reader).modification_time; }
   void expect_final_time() {
     expect_true(!is_busy(), "the times are not final");
-    expect_later_time(reader);
-    expect_same_time(reader, 20);
+    const std::int64_t time = read_status(reader).modification_time;
+    expect_true(time == latest_file_time, "the final time is {} ns after the last change",
+                time - latest_file_time);
   }
+
+  std::int64_t latest_file_time = 0;
 
  private:
   int change_count_ = 0;
@@ -44,28 +48,26 @@ class BusyTestBed : public ShareTestBed {
 void run_busy_directory_times(Simulation& simulation) {
   BusyTestBed test_bed(simulation, /*clock_error=*/0s);
   test_bed.change_until_leased();
-  std::int64_t last_time = 0;
   for (int index = 0; index < 100; ++index) {
     const std::int64_t file_time = test_bed.change_directory();
-    last_time = test_bed.read_status(test_bed.reader).modification_time;
-    expect_true(last_time >= file_time, "the modification time precedes a create by {} ns",
-                file_time - last_time);
-  }
-  const Duration end_time = simulation.now() + 500ms;
-  while (simulation.now() < end_time) {
     const std::int64_t time = test_bed.read_status(test_bed.reader).modification_time;
-    expect_true(time >= std::exchange(last_time, time), "the modification time decreased");
-    simulation.run_for(2ms);
+    expect_true(time >= file_time, "the modification time precedes a create by {} ns", file_time - time);
+    const Attributes next_file = test_bed.run_call(test_bed.create_entry(test_bed.writer, kLaggingSetId));
+    expect_true(time < next_file.modification_time, "the modification time was in the future");
+    test_bed.latest_file_time = next_file.modification_time;
+  }
+  if (simulation.get_random().generate_bool()) {
+    simulation.run_task(test_bed.reader.client.wait_for_final_times(test_bed.directory_id));
+  } else {
+    for (const Duration end_time = simulation.now() + 500ms; simulation.now() < end_time;) {
+      test_bed.read_status(test_bed.reader);
+      simulation.run_for(2ms);
+    }
   }
   test_bed.expect_final_time();
-  const ClientConnection new_reader = test_bed.connect_client("new-reader");
-  expect_true(test_bed.read_status(new_reader).modification_time >= last_time,
-              "the final time precedes a reported one");
-  test_bed.expect_same_time(new_reader);
   simulation.run_for(3s);
-  const std::int64_t file_time = test_bed.change_directory();
-  expect_true(test_bed.read_status(new_reader).modification_time == file_time,
-              "the times are not exact again");
+  test_bed.change_directory();
+  test_bed.expect_final_time();
 }
 
 void run_cost_of_busy_directory(Simulation& simulation) {
@@ -85,28 +87,28 @@ void run_cost_of_busy_directory(Simulation& simulation) {
   expect_true(report_count <= kDuration / 25ms + 6, "the sets sent {} reports", report_count);
 }
 
-// The reader has seen a time from the leading set, and the home's final time is less.
+// The reader's estimate of the time follows the leading set and the lagging one in turn.
 void run_busy_directory_with_wrong_clock(Simulation& simulation) {
   BusyTestBed test_bed(simulation, /*clock_error=*/450ms);
-  const InodeId other_id = create_unrecorded_directory_on_set(test_bed, kLeadingSetId);
   test_bed.change_until_leased();
   std::int64_t last_time = 0;
   for (int index = 0; index < 100; ++index) {
-    if (index % 2 == 0) test_bed.run_call(test_bed.reader.client.get_attributes(other_id));
+    test_bed.change_directory();
+    const Location missing_name = test_bed.find_name_on_set(test_bed.directory_id, test_bed.choose_set());
+    expect_code(simulation.run_task(test_bed.reader.client.lookup(missing_name)), ErrorCode::kNotFound,
+                "lookup");
     const std::int64_t time = test_bed.read_status(test_bed.reader).modification_time;
-    expect_true(time >= std::exchange(last_time, time), "the modification time decreased");
-    test_bed.run_call(test_bed.reader.client.create(test_bed.find_name_on_set(other_id, kLeadingSetId), {}));
-    simulation.run_for(5ms);
+    expect_true(time > std::exchange(last_time, time), "the modification time decreased");
   }
+  simulation.run_for(1s);
   test_bed.expect_final_time();
-  test_bed.change_directory();
 }
 
 // The last change precedes the failover or the move, and the reader keeps its lease if it can.
 void run_inherited_busy_directory(Simulation& simulation) {
   BusyTestBed test_bed(simulation, /*clock_error=*/0s);
   test_bed.change_until_leased();
-  const std::int64_t file_time = test_bed.change_directory();
+  test_bed.change_directory();
   move_file_authority(test_bed, test_bed.directory_id);
   simulation.run_until(
       [&] {
@@ -116,8 +118,6 @@ void run_inherited_busy_directory(Simulation& simulation) {
       1min);
   simulation.run_for(10s);
   test_bed.expect_final_time();
-  expect_true(test_bed.read_status(test_bed.writer).modification_time >= file_time,
-              "the final time lacks a change");
 }
 
 void run_set_time_of_busy_directory(Simulation& simulation) {
@@ -139,23 +139,50 @@ void run_set_time_of_busy_directory(Simulation& simulation) {
               "the set time replaced a later change");
 }
 
-// Calls do not wait for an attached set that is down. Its change shows meanwhile, and afterwards.
+// Only stat waits for an attached set that is down, and the outage does not change the times.
 void run_directory_times_in_outage(Simulation& simulation) {
   BusyTestBed test_bed(simulation, /*clock_error=*/0s);
-  test_bed.expect_later_time(test_bed.reader);
-  test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId));
+  const bool was_busy = simulation.get_random().generate_bool();
+  if (was_busy) test_bed.change_until_leased();
+  const std::int64_t file_time =
+      test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId)).modification_time;
   test_bed.isolate_set(kLeadingSetId);
-  test_bed.expect_later_time(test_bed.reader);
-  for (int index = 0; index < 10; ++index) {
-    test_bed.run_call(test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
-    const Duration start_time = simulation.now();
-    test_bed.expect_later_time(test_bed.reader);
-    expect_true(index < 5 || simulation.now() - start_time < 1s, "a stat waited for the set that is down");
-    simulation.run_for(2s);
-  }
+  simulation.run_for(20s);
+  Client& client = test_bed.reader.client;
+  const Attributes directory = test_bed.run_call(client.get_attributes(test_bed.directory_id));
+  const auto has_returned = ShareTestBed::start_call(test_bed.reader, client.complete_times(directory));
+  simulation.run_for(10s);
+  expect_true(!*has_returned, "a stat did not wait for the set that is down");
   simulation.get_network().heal();
-  simulation.run_for(30s);
-  test_bed.expect_final_time();
+  test_bed.wait_for_call(has_returned);
+  const Duration lead(test_bed.read_status(test_bed.reader).modification_time - file_time);
+  expect_true(lead == 0s, "the time is {} ns after the last change", lead.count());
+}
+
+// The busy state outlasts an outage of the home.
+void run_busy_directory_in_outage_of_home(Simulation& simulation) {
+  BusyTestBed test_bed(simulation, /*clock_error=*/0s);
+  test_bed.change_until_leased();
+  const std::int64_t file_time = test_bed.change_directory();
+  for (Node* node : test_bed.get_cluster().list_members(1)) node->machine.crash();
+  simulation.run_for(1min);
+  test_bed.get_cluster().start_all_nodes();
+  const Duration lead(test_bed.read_status(test_bed.other_writer).modification_time - file_time);
+  expect_true(lead == 0s, "the time is {} ns after the last change", lead.count());
+}
+
+void run_failed_changes_of_wide_directory(Simulation& simulation) {
+  BusyTestBed test_bed(simulation);
+  const Location child = test_bed.find_name_on_set(test_bed.directory_id, kLaggingSetId);
+  const InodeId child_id =
+      test_bed.run_call(test_bed.writer.client.create(child, {.mode = S_IFDIR})).inode_id;
+  test_bed.run_call(test_bed.writer.client.create({child_id, "file"}, {}));
+  test_bed.expect_later_time(test_bed.reader);
+  for (int index = 0; index < 40; ++index) {
+    Client& client = index % 2 == 0 ? test_bed.writer.client : test_bed.other_writer.client;
+    expect_code(simulation.run_task(client.remove_directory(child)), ErrorCode::kNotEmpty, "rmdir");
+    test_bed.expect_same_time(test_bed.reader);
+  }
 }
 
 // Bursts of changes and pauses of any length, while leaders crash at random moments.
@@ -174,9 +201,7 @@ void run_busy_times_across_crashes(Simulation& simulation) {
     simulation.run_for(random.generate_duration(0s, random.generate_bool() ? 600ms : 4s));
   }
   simulation.run_for(10s);
-  test_bed.read_status(test_bed.reader);
-  simulation.run_for(1s);
-  expect_true(!test_bed.is_busy(), "the times are not final");
+  test_bed.expect_final_time();
 }
 
 const DirectedScenarios kScenarios{{"busy-directory-times", run_busy_directory_times},
@@ -185,6 +210,8 @@ const DirectedScenarios kScenarios{{"busy-directory-times", run_busy_directory_t
                                    {"inherited-busy-directory", run_inherited_busy_directory},
                                    {"set-time-of-busy-directory", run_set_time_of_busy_directory},
                                    {"directory-times-in-outage", run_directory_times_in_outage},
+                                   {"busy-directory-in-outage-of-home", run_busy_directory_in_outage_of_home},
+                                   {"failed-changes-of-wide-directory", run_failed_changes_of_wide_directory},
                                    {"busy-times-across-crashes", run_busy_times_across_crashes}};
 
 }  // namespace

@@ -149,10 +149,7 @@ void run_recall_without_leading_set(Simulation& simulation) {
   test_bed.change_and_check(test_bed.writer, kLeadingSetId);
   test_bed.isolate_set(kLeadingSetId);
   test_bed.run_call(test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
-  if (simulation.get_random().generate_bool()) {
-    simulation.get_network().heal();
-    simulation.run_for(30s);
-  }
+  simulation.get_network().heal();
   test_bed.expect_later_time(test_bed.writer);
 }
 
@@ -196,7 +193,58 @@ void run_share_leases_across_crashes(Simulation& simulation) {
   }
 }
 
+// Random changes, growth beyond the size of a copy, and failovers and moves of the home.
+void run_listing_of_small_wide_directory(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  auto& random = simulation.get_random();
+  std::set<std::string> names;
+  const auto check_listing = [&] {
+    const std::unique_ptr<DirectoryStream> stream =
+        test_bed.reader.client.open_directory(test_bed.directory_id);
+    std::vector<std::string> listed_names;
+    for (std::size_t page_size = 1; page_size != 0;) {
+      const std::vector<DirectoryEntry> page =
+          expect_value(simulation.run_task(stream->read_page()), "readdir");
+      for (const DirectoryEntry& entry : page) listed_names.push_back(entry.name);
+      page_size = page.size();
+    }
+    expect_true(std::ranges::is_permutation(listed_names, names), "a listing has other names");
+    return listed_names;
+  };
+  const auto change_entry = [&](std::uint64_t name_index) {
+    Client& client = random.generate_bool() ? test_bed.writer.client : test_bed.other_writer.client;
+    const Location location{test_bed.directory_id, std::to_string(name_index)};
+    if (names.insert(location.name).second) {
+      test_bed.run_call(client.create(location, {}));
+    } else {
+      names.erase(location.name);
+      expect_value(simulation.run_task(client.unlink(location)), "unlink");
+    }
+  };
+  for (int round_index = 0; round_index < 60; ++round_index) {
+    change_entry(round_index * 7 % 20);
+    if (round_index == 20) move_file_authority(test_bed, test_bed.directory_id);
+    for (std::uint64_t index = 100; index < 700 && (round_index == 30 || round_index == 35); ++index)
+      change_entry(index);
+    simulation.run_for(random.generate_duration(0s, 1s));
+    const std::vector<std::string> listed_names = check_listing();
+    expect_true(check_listing() == listed_names || round_index == 20, "two listings differ in their order");
+  }
+  simulation.run_for(5s);
+  check_listing();
+  change_entry(1000);
+  int request_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    request_count += static_cast<int>(packet.is_request(Request::kLeaseShare) ||
+                                      packet.is_request(Request::kDescribeDirectoryShare));
+    return 0s;
+  });
+  for (int index = 0; index < 10; ++index) check_listing();
+  expect_true(request_count == 1, "listings after one change asked {} shares", request_count);
+}
+
 const DirectedScenarios kScenarios{
+    {"listing-of-small-wide-directory", run_listing_of_small_wide_directory},
     {"stat-beside-two-writers", run_stat_beside_two_writers},
     {"change-after-share-lease", run_change_after_share_lease},
     {"attachment-before-takeover", run_attachment_before_takeover},

@@ -56,12 +56,17 @@ Task<Result<Attributes>> ShareTestBed::create_entry(const ClientConnection& conn
 }
 
 Attributes ShareTestBed::read_status(const ClientConnection& connection) {
-  return run_call(connection.client.get_attributes(directory_id));
+  return run_call(connection.client.complete_times(run_call(connection.client.get_attributes(directory_id))));
 }
 
 void ShareTestBed::expect_later_time(const ClientConnection& connection) {
   const std::int64_t time = read_status(connection).modification_time;
   expect_true(time > std::exchange(last_time_, time), "the modification time lacks a change");
+}
+
+void ShareTestBed::expect_new_time(const ClientConnection& connection) {
+  const std::int64_t time = read_status(connection).modification_time;
+  expect_true(time != std::exchange(last_time_, time), "the modification time lacks a change");
 }
 
 void ShareTestBed::expect_same_time(const ClientConnection& connection, int call_count) {

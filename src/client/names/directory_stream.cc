@@ -1,6 +1,6 @@
 // Client::open_directory. A narrow directory is one reply, or if it exceeds one page, is pinned at its home
-// and read in pages. For a wide one, every set first reports the version and the approximate size of its
-// share.
+// and read in pages. A wide one is one reply if its home has a copy. Otherwise every set first reports the
+// version and the approximate size of its share.
 //
 // A small directory is then read whole. If every share still has its version, the entries are those of the
 // moment between the two rounds, and nothing was logged.
@@ -21,6 +21,9 @@ namespace {
 
 // Beyond this size, returning the first entries early gains more than the two commits of a pin cost.
 constexpr std::size_t kMaxUnpinnedEntryCount = 32768;
+// A wide directory is worth a copy at its home after this many listings of at most this many entries.
+constexpr std::uint8_t kSmallListingCount = 2;
+constexpr std::size_t kMaxSmallEntryCount = 256;
 // Short pages would multiply the kernel's requests.
 constexpr std::size_t kMinPageSize = 1024;
 // The first renewal logs the listing's timestamp. Until then, the sets keep every removed entry.
@@ -61,23 +64,52 @@ class Listing final : public DirectoryStream {
                       id_.directory_id(), found_count, narrow_entry_count_);
   }
 
-  // The home is asked even about a directory that is known to be wide, to confirm that it still exists.
   Task<Status> start_listing() {
-    std::vector<Task<Status>> calls;
-    calls.push_back(list_narrow_directory());
-    const bool is_known_wide = session_.is_wide(id_.directory_id());
-    if (is_known_wide) calls.push_back(fetch_shares());
-    const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(calls));
-    Status status = statuses.front();
-    if (status && narrow_timestamp_) status = co_await start_narrow_scan();
-    if (status.code() != ErrorCode::kDirectoryIsWide) co_return status;
-    session_.record_wide_directory(id_.directory_id());
-    SHOAL_CO_TRY(is_known_wide ? statuses.back() : co_await fetch_shares());
+    if (!session_.is_wide(id_.directory_id())) {
+      Status status = co_await list_narrow_directory();
+      if (status && narrow_timestamp_) status = co_await start_narrow_scan();
+      if (status.code() != ErrorCode::kDirectoryIsWide) co_return status;
+    }
+    const Status status = co_await start_wide_listing();
+    if (!status) co_return status;
+    Session::WideDirectory& directory = session_.record_wide_directory(id_.directory_id());
+    directory.was_large = pinned_scan_ || page_.size() > kMaxSmallEntryCount;
+    directory.small_listing_count =
+        directory.was_large ? 0
+                            : std::min<std::uint8_t>(directory.small_listing_count + 1, kSmallListingCount);
+    co_return {};
+  }
 
-    status = co_await list_unchanged_directory();
+  // The home is also asked about a large directory, to confirm that it still exists.
+  Task<Status> start_wide_listing() {
+    const Session::WideDirectory directory = session_.record_wide_directory(id_.directory_id());
+    std::vector<Task<Status>> calls;
+    calls.push_back(list_copy(directory.small_listing_count == kSmallListingCount));
+    if (directory.was_large) calls.push_back(fetch_shares());
+    const std::vector<Status> statuses = co_await await_all(session_.get_loop(), std::move(calls));
+    if (statuses.front().code() != ErrorCode::kDirectoryIsWide) co_return statuses.front();
+    SHOAL_CO_TRY(directory.was_large ? statuses.back() : co_await fetch_shares());
+
+    const Status status = co_await list_unchanged_directory();
     if (status) co_return {};
     page_.clear();
     co_return status.code() == ErrorCode::kConflict ? co_await start_wide_scan() : status;
+  }
+
+  Task<Status> list_copy(bool is_small) {
+    pb::SetRequest request;
+    request.mutable_list_directory_copy()->set_directory_id(id_.directory_id());
+    request.mutable_list_directory_copy()->set_is_small(is_small);
+    const SetReply reply =
+        co_await session_.router.call_slot(get_slot(id_.directory_id()), std::move(request));
+    SHOAL_CO_TRY(reply.get_status());
+    SHOAL_CO_TRY(append_entries(reply.response.listing_page(), page_));
+    // The order of a listing of the shares.
+    std::ranges::sort(page_, {}, [&](const DirectoryEntry& entry) {
+      const std::uint64_t hash = hash_name(id_.directory_id(), entry.name);
+      return std::tuple(session_.router.find_owner(get_slot(hash)), hash, std::string_view(entry.name));
+    });
+    co_return {};
   }
 
   Task<Status> list_narrow_directory() {
@@ -207,7 +239,6 @@ class Listing final : public DirectoryStream {
 }  // namespace
 
 std::unique_ptr<DirectoryStream> Client::open_directory(InodeId directory_id) {
-  session_->directory_times.record_listing(directory_id);
   return std::make_unique<Listing>(*session_, directory_id, /*is_internal=*/false);
 }
 

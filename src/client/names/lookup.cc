@@ -21,6 +21,25 @@ Result<Attributes> import_permissions(Session& session, const pb::Outcome& outco
   return attributes;
 }
 
+// For a wide directory's attributes that need none of this session's changes.
+Attributes import_times(Session& session, const pb::Attributes& fetched) {
+  Attributes attributes = session.import_attributes(fetched);
+  attributes.has_exact_times = session.directory_times.is_sufficient(fetched, std::nullopt);
+  if (attributes.has_exact_times)
+    session.directory_times.report_times(fetched, std::nullopt, session.latest_file_time, attributes);
+  return attributes;
+}
+
+Task<Result<Attributes>> fetch_times(Session& session, InodeId directory_id,
+                                     pb::TimeRequirement requirement) {
+  pb::SetRequest request;
+  request.set_get_attributes(directory_id);
+  request.set_time_requirement(requirement);
+  const SetReply reply = co_await session.router.call_slot(get_slot(directory_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
+  co_return import_times(session, reply.response.outcome().attributes());
+}
+
 }  // namespace
 
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
@@ -157,20 +176,28 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
   // A change during this call may follow the end of a sole writer's lease.
   const std::optional<pb::Decision> last_change = times.find_last_change(inode_id);
   LeaseRef lease;
-  SHOAL_CO_ASSIGN(pb::Attributes fetched, co_await fetch_attributes(*session_, inode_id, false, &lease));
-  if (!times.is_sufficient(fetched, last_change)) {
-    pb::SetRequest request;
-    request.set_get_attributes(inode_id);
-    request.set_ends_sole_writer(true);
-    SetReply reply = co_await session_->router.call_slot(get_slot(inode_id), std::move(request));
-    SHOAL_CO_TRY(reply.get_status());
-    fetched = std::move(*reply.response.mutable_outcome()->mutable_attributes());
-    lease = {};
+  SHOAL_CO_ASSIGN(const pb::Attributes fetched,
+                  co_await fetch_attributes(*session_, inode_id, false, &lease));
+  if (times.is_sufficient(fetched, last_change)) {
+    Attributes attributes = session_->import_attributes(fetched);
+    attributes.lease = std::move(lease);
+    if (attributes.is_wide) times.report_times(fetched, last_change, session_->latest_file_time, attributes);
+    co_return attributes;
   }
-  Attributes attributes = session_->import_attributes(fetched);
-  attributes.lease = std::move(lease);
-  if (attributes.is_wide) times.report_times(fetched, last_change, session_->latest_file_time, attributes);
-  co_return attributes;
+  if (fetched.directory().share_lease().writer_id() != 0)
+    co_return co_await fetch_times(*session_, inode_id, pb::TIME_REQUIREMENT_NO_WRITER);
+  co_return import_times(*session_, fetched);
+}
+
+Task<Result<Attributes>> Client::complete_times(Attributes attributes) {
+  if (attributes.has_exact_times) co_return std::move(attributes);
+  co_return co_await fetch_times(*session_, attributes.inode_id, pb::TIME_REQUIREMENT_KNOWN);
+}
+
+Task<> Client::wait_for_final_times(InodeId directory_id) {
+  // The caller's next request finds any error.
+  if (session_->directory_times.is_busy(directory_id))
+    static_cast<void>(co_await fetch_times(*session_, directory_id, pb::TIME_REQUIREMENT_FINAL));
 }
 
 bool Client::has_leased_attributes(InodeId directory_id) {

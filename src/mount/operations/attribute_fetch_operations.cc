@@ -113,8 +113,9 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
   const std::optional<Attributes> sufficient = co_await find_attributes_for_check(request, node_id);
   if (sufficient) co_return *sufficient;
   const auto fetch_current = [&]() -> Task<Result<Attributes>> {
-    SHOAL_CO_ASSIGN(const Attributes attributes,
-                    map_missing_node(node_id, co_await client_.get_attributes(nodes_.get_inode_id(node_id))));
+    SHOAL_CO_ASSIGN(
+        const Attributes attributes,
+        map_missing_node(node_id, co_await fetch_required_attributes(request, nodes_.get_inode_id(node_id))));
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
     if (last && !attributes.is_wide && last->change_time != attributes.change_time)
       directory_checks_.record_change(node_id, loop_.now());

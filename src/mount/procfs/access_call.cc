@@ -53,6 +53,13 @@ bool only_searches_directories(const SystemCall& call, bool skips_empty_statx) {
   }
 }
 
+// The mount id distinguishes two mount namespaces on one directory.
+bool has_same_root(pid_t thread_id) {
+  const struct statx own_root = read_cached_status("/");
+  const struct statx caller_root = read_cached_status(make_thread_file_path(thread_id, "root"));
+  return own_root.stx_mnt_id == caller_root.stx_mnt_id && own_root.stx_ino == caller_root.stx_ino;
+}
+
 FileDescriptor open_start_directory(pid_t thread_id, int directory_descriptor,
                                     const std::filesystem::path& path) {
   std::string name = directory_descriptor == AT_FDCWD ? "cwd" : "fd/" + std::to_string(directory_descriptor);
@@ -66,6 +73,26 @@ FileDescriptor open_path(const FileDescriptor& start, const std::filesystem::pat
   if ((flags & AT_SYMLINK_NOFOLLOW) != 0) how.flags |= O_NOFOLLOW;
   return FileDescriptor(
       static_cast<int>(::syscall(SYS_openat2, start.get(), path.c_str(), &how, sizeof(how))));
+}
+
+// Applies the leading ".." components of `path` to `start`, and removes them. Returns false if one of them
+// fails, crosses a mount point or starts at a root directory, where its result depends on the process.
+bool resolve_leading_parents(pid_t thread_id, FileDescriptor& start, std::filesystem::path& path) {
+  std::filesystem::path remaining_path;
+  for (const std::filesystem::path& component : path) {
+    if (component != ".." || !remaining_path.empty()) {
+      remaining_path /= component;
+      continue;
+    }
+    const FileId start_id = get_file_id(start.get(), "");
+    const FileId caller_root_id = get_file_id(open_start_directory(thread_id, AT_FDCWD, "/").get(), "");
+    if (caller_root_id == FileId() || start_id == caller_root_id || start_id == get_file_id(AT_FDCWD, "/"))
+      return false;
+    start = open_path(start, component, /*flags=*/0, RESOLVE_NO_XDEV);
+    if (start.get() < 0) return false;
+  }
+  path = remaining_path;
+  return true;
 }
 
 FileId resolve_caller_path(pid_t thread_id, int directory_descriptor, const std::filesystem::path& path,
@@ -111,6 +138,21 @@ std::optional<AccessCall> parse_stat_call(const SystemCall& call) {
     default:
       return std::nullopt;
   }
+}
+
+std::optional<FileId> resolve_exact_caller_path(pid_t thread_id, int directory_descriptor,
+                                                const std::filesystem::path& path, int flags) {
+  FileDescriptor start = open_start_directory(thread_id, directory_descriptor, path);
+  std::filesystem::path remaining_path = path;
+  std::uint64_t resolve_flags = RESOLVE_NO_MAGICLINKS;
+  if (!path.empty() && !has_same_root(thread_id)) {
+    resolve_flags |= path.is_absolute() ? RESOLVE_IN_ROOT : RESOLVE_BENEATH;
+    if (!resolve_leading_parents(thread_id, start, remaining_path)) return std::nullopt;
+  }
+  if (remaining_path.empty()) return get_file_id(start.get(), "");
+  const FileDescriptor target = open_path(start, remaining_path, flags, resolve_flags);
+  if (target.get() < 0 && (errno == EXDEV || errno == ELOOP || errno == EAGAIN)) return std::nullopt;
+  return get_file_id(target.get(), "");
 }
 
 FileId find_access_target(pid_t thread_id, const AccessCall& call) {

@@ -19,6 +19,10 @@ struct AccessCall {
 std::optional<AccessCall> parse_access_call(const SystemCall& call);
 // `path_address` is 0 for fstat.
 std::optional<AccessCall> parse_stat_call(const SystemCall& call);
+// Blocks. Resolves `path` as the caller does, and returns zeros if that fails. Returns no value if the path
+// may lead elsewhere for the caller: through a magic link, or through a root directory that is not this one.
+std::optional<FileId> resolve_exact_caller_path(pid_t thread_id, int directory_descriptor,
+                                                const std::filesystem::path& path, int flags);
 // Blocks. Returns zeros on failure. A relative path that reaches the root directory continues in this one.
 FileId find_access_target(pid_t thread_id, const AccessCall& call);
 // Blocks. True if the call's path resolves, and has no symbolic link, no ".." and no final ".".

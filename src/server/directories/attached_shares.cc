@@ -16,22 +16,24 @@ void AttachedShares::check_home(Timestamp acquired_at) {
     *this = is_enforced(SafetyRule::kAskAllShareHolders) ? AttachedShares() : AttachedShares(acquired_at);
 }
 
-Task<Result<Timestamp>> AttachedShares::end_attachments(Router& router, InodeId directory_id) const {
+Task<Result<AttachedShares::Changes>> AttachedShares::end_attachments(Router& router, InodeId directory_id,
+                                                                      bool returns_entries) const {
   pb::SetRequest request;
   request.set_lease_share(directory_id);
-  std::vector<SetReply> replies;
+  request.set_returns_entries(returns_entries);
+  Changes changes{.slots = slots_};
   if (!slots_.empty()) {
-    SHOAL_CO_ASSIGN(replies, co_await router.call_owners(slots_, request));
+    SHOAL_CO_ASSIGN(changes.replies, co_await router.call_owners(slots_, request));
   }
   std::set<SetId> replying_set_ids;
-  for (const SetReply& reply : replies) replying_set_ids.insert(reply.set_id);
+  for (const SetReply& reply : changes.replies) replying_set_ids.insert(reply.set_id);
   if (!acquired_at_ || (replying_set_ids != set_ids_ && is_enforced(SafetyRule::kAskAllShareHolders))) {
-    SHOAL_CO_ASSIGN(replies, co_await call_share_holders(router, request));
+    SHOAL_CO_ASSIGN(changes.replies, co_await call_share_holders(router, request));
+    changes.slots = kAllSlots;
   }
-  Timestamp last_change = 0;
-  for (const SetReply& reply : replies)
-    last_change = std::max(last_change, reply.response.outcome().decision().timestamp());
-  co_return last_change;
+  for (const SetReply& reply : changes.replies)
+    changes.last_change = std::max(changes.last_change, reply.response.outcome().decision().timestamp());
+  co_return changes;
 }
 
 }  // namespace shoal

@@ -19,8 +19,13 @@ class AttachedShares {
   void check_home(Timestamp acquired_at);
   [[nodiscard]] SlotSet get_slots() const { return acquired_at_ ? slots_ : kAllSlots; }
 
-  // Ends the attachments, and returns the timestamp of the last change. Waits for the intents of entries.
-  Task<Result<Timestamp>> end_attachments(Router& router, InodeId directory_id) const;
+  struct Changes {
+    Timestamp last_change = 0;
+    SlotSet slots;  // That the replies cover.
+    std::vector<SetReply> replies;
+  };
+  // Waits for the intents of entries.
+  Task<Result<Changes>> end_attachments(Router& router, InodeId directory_id, bool returns_entries) const;
 
  private:
   std::optional<Timestamp> acquired_at_;  // Absent if the sets are unknown.

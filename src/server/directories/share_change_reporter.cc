@@ -1,21 +1,26 @@
 #include "server/directories/share_change_reporter.h"
 
 #include "state/namespace/blockers.h"
+#include "state/namespace/wide_directories.h"
 
 namespace shoal {
 
 void ShareChangeReporter::schedule_report(InodeId directory_id, const pb::SetResponse& response) {
   if (response.has_report_delay_ms())
-    report_times_[directory_id] = context_.loop.now() + response.report_delay_ms() * 1ms;
+    schedules_[directory_id] = {context_.loop.now() + response.report_delay_ms() * 1ms,
+                                context_.state.get_clock()};
 }
 
 void ShareChangeReporter::record_change(const pb::SetRequest& request) {
   for (const pb::Step* step : get_steps(request)) {
     const pb::EntryName* name = find_entry_name(*step);
     if (name == nullptr || !name->wide()) continue;
-    const MonotonicTime* report_time = report_times_.find(name->directory_id());
-    if (report_time == nullptr || context_.loop.now() < *report_time) continue;
-    report_times_.erase(name->directory_id());
+    const Schedule* schedule = schedules_.find(name->directory_id());
+    if (schedule == nullptr || context_.loop.now() < schedule->report_time) continue;
+    // A prepared step may yet be aborted.
+    const Result<pb::Decision> change = get_last_share_change(context_.state, name->directory_id());
+    if (!change || change->timestamp() <= schedule->scheduled_at) continue;
+    schedules_.erase(name->directory_id());
     tasks_.spawn(send_report(name->directory_id()));
   }
 }

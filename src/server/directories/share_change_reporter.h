@@ -1,4 +1,4 @@
-// Tells the home of a busy wide directory that this set still changes it. The home schedules the reports of
+// Tells the home of a contended wide directory that this set changes it. The home schedules the reports of
 // all sets, and ends the busy state once they stop. A missing report only ends that state early.
 #pragma once
 
@@ -17,10 +17,15 @@ class ShareChangeReporter {
   void record_change(const pb::SetRequest& request);
 
  private:
+  struct Schedule {
+    MonotonicTime report_time;  // The first later change is reported.
+    Timestamp scheduled_at = 0;
+  };
+
   Task<> send_report(InodeId directory_id);
 
   LeaderContext& context_;
-  GenerationCache<InodeId, MonotonicTime> report_times_{16384};  // The first later change is reported.
+  GenerationCache<InodeId, Schedule> schedules_{16384};
   TaskScope tasks_;
 };
 

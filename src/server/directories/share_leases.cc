@@ -3,21 +3,29 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/common/safety_rule.h"
+#include "protocol/inode_version.h"
 #include "protocol/lease_names.h"
 #include "routing/reachability.h"
-#include "server/service/clock_error.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/leases.h"
 
 namespace shoal {
 namespace {
 
-// Exceeds a failover, so that one does not change the times of an unchanged directory.
-constexpr Duration kAcquisitionTimeout = 3s;
-// An outage delays one acquisition, and not one for each directory.
-constexpr Duration kOutageMemory = 30s;
+constexpr Duration kAcquisitionTimeout = 1500ms;
 constexpr Duration kMaxAttachmentDelay = 250ms;
+constexpr Duration kReportPollPeriod = 10ms;
 constexpr std::size_t kScanPageSize = 256;
+
+// Returns the timestamp of the modification time, given that of the shares' last change.
+Timestamp compute_final_time(const pb::Attributes& attributes, Timestamp last_change) {
+  const pb::DirectoryState& directory = attributes.directory();
+  if (directory.share_lease().state() != pb::ShareLease::RECALLED ||
+      (last_change <= directory.modified_at() && !has_derived_modification_time(attributes)))
+    return last_change;
+  // The last change may be the sole writer's, although another has followed it.
+  return std::max(last_change, directory.modified_at()) + Duration(1us).count();
+}
 
 }  // namespace
 
@@ -49,18 +57,35 @@ TimeSource ShareLeases::get_source(InodeId directory_id) {
   return get_time_source(get_directory_state(directory_id), context_.state.get_incarnation().id());
 }
 
-bool ShareLeases::try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes) {
-  if (!request.has_get_attributes()) return true;
-  const TimeSource source = get_time_source(attributes.directory(), context_.state.get_incarnation().id());
-  if (source == TimeSource::kClock) watch_busy_directory(attributes.inode_id());
-  const bool needs_update =
-      source == TimeSource::kShares || (source == TimeSource::kSoleWriter && request.ends_sole_writer());
+bool ShareLeases::try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes,
+                                 const Read& read) {
   // A recovery needs no times.
-  return !needs_update || context_.is_fenced();
+  if (!request.has_get_attributes() || read.has_failed || context_.is_fenced()) return true;
+  switch (get_time_source(attributes.directory(), context_.state.get_incarnation().id())) {
+    case TimeSource::kInode:
+      return true;
+    case TimeSource::kSoleWriter:
+      return request.time_requirement() == pb::TIME_REQUIREMENT_NONE;
+    case TimeSource::kClock:
+      watch_busy_directory(attributes.inode_id());
+      // The state of a former leader can be of any age.
+      return directories_[attributes.inode_id()].activity.get_report_count() != 0 &&
+             (read.has_waited || request.time_requirement() != pb::TIME_REQUIREMENT_FINAL);
+    default:
+      return false;
+  }
 }
 
-Task<Status> ShareLeases::update_for_read(InodeId directory_id) {
-  return join_update(directory_id, determine_times(directory_id));
+Task<Status> ShareLeases::update_for_read(const pb::SetRequest& request, InodeId directory_id, Read& read) {
+  if (get_source(directory_id) == TimeSource::kClock) {
+    // One report may be that of a change before the request.
+    co_await wait_for_reports(directory_id, request.time_requirement() == pb::TIME_REQUIREMENT_FINAL ? 2 : 1);
+    read.has_waited = true;
+    co_return {};
+  }
+  const Status status = co_await join_update(directory_id, determine_times(directory_id));
+  read.has_failed = !status;
+  co_return request.time_requirement() == pb::TIME_REQUIREMENT_KNOWN ? status : Status();
 }
 
 bool ShareLeases::try_attach(const pb::FetchDirectory& request, pb::SetResponse& response) {
@@ -78,23 +103,50 @@ bool ShareLeases::try_attach(const pb::FetchDirectory& request, pb::SetResponse&
     return false;
   directories_[directory_id].attached_shares.add_share(request);
   response.set_sole_writer_id(writer_id);
-  if (source == TimeSource::kClock) record_report(directory_id, response);
+  schedule_report(directory_id, response);
+  // The attachment may last for only one change.
+  if (source != TimeSource::kClock && response.has_report_delay_ms()) response.set_report_delay_ms(0);
   return true;
 }
 
 Task<Status> ShareLeases::update_for_change(const pb::FetchDirectory& request) {
-  return join_update(request.directory_id(),
-                     release_lease(request.directory_id(), request.attaching_session_id()));
+  const bool is_other_update = updates_.contains(request.directory_id());
+  const Status status = co_await join_update(
+      request.directory_id(), release_lease(request.directory_id(), request.attaching_session_id()));
+  co_return is_other_update ? Status() : status;
 }
 
 void ShareLeases::record_report(InodeId directory_id, pb::SetResponse& response) {
-  const MonotonicTime now = context_.loop.now();
-  const bool is_busy = get_source(directory_id) == TimeSource::kClock;
-  if (is_busy) watch_busy_directory(directory_id);
+  schedule_report(directory_id, response);
+  if (response.has_report_delay_ms()) directories_[directory_id].activity.record_report(context_.loop.now());
+}
+
+void ShareLeases::schedule_report(InodeId directory_id, pb::SetResponse& response) {
+  const TimeSource source = get_source(directory_id);
+  if (source == TimeSource::kClock) watch_busy_directory(directory_id);
   ShareActivity& activity = directories_[directory_id].activity;
-  if (!is_busy && !activity.is_contended(now)) return;
-  activity.record_change(now);
-  response.set_report_delay_ms(activity.schedule_report(now) / 1ms);
+  if (source == TimeSource::kClock ||
+      (source != TimeSource::kSoleWriter && activity.is_contended(context_.loop.now())))
+    response.set_report_delay_ms(activity.schedule_report(context_.loop.now()) / 1ms);
+}
+
+DirectoryCopy* ShareLeases::find_copy(InodeId directory_id) {
+  DirectoryCopy* copy = copies_.find(directory_id);
+  return copy != nullptr && copy->is_valid(context_.state.get_identity()) ? copy : nullptr;
+}
+
+const DirectoryCopy* ShareLeases::find_current_copy(InodeId directory_id) {
+  return get_source(directory_id) == TimeSource::kInode ? find_copy(directory_id) : nullptr;
+}
+
+Task<> ShareLeases::update_copy(const pb::ListDirectoryCopy& request) {
+  const InodeId directory_id = request.directory_id();
+  if (get_directory_state(directory_id).spread() != pb::SPREAD_WIDE || context_.is_fenced() ||
+      get_source(directory_id) == TimeSource::kClock ||
+      !directories_[directory_id].activity.has_spare_acquisitions(context_.loop.now()))
+    co_return;
+  if (request.is_small() || find_copy(directory_id) != nullptr)
+    static_cast<void>(co_await join_update(directory_id, acquire_lease(directory_id, /*makes_copy=*/true)));
 }
 
 InodeId ShareLeases::find_ordered_directory(const pb::SetRequest& request) {
@@ -108,18 +160,19 @@ InodeId ShareLeases::find_ordered_directory(const pb::SetRequest& request) {
   if (request.set_attributes().has_modification_time())
     return is_enforced(SafetyRule::kLeaseSharesForSetTime) ? inode_id : 0;
   // The change time must exceed the one that the sole writer has reported.
-  const std::uint64_t writer_id = directory.share_lease().writer_id();
-  return writer_id != 0 && writer_id != request.retry_id().session_id() ? inode_id : 0;
+  const bool has_other_writer = get_source(inode_id) == TimeSource::kSoleWriter &&
+                                directory.share_lease().writer_id() != request.retry_id().session_id();
+  return has_other_writer ? inode_id : 0;
 }
 
 Task<Status> ShareLeases::hold_lease(InodeId directory_id, const pb::SetRequest& request, Update& guard) {
   if (!request.set_attributes().has_modification_time()) {
-    while (find_ordered_directory(request) != 0) SHOAL_CO_TRY(co_await update_for_read(directory_id));
+    while (find_ordered_directory(request) != 0)
+      SHOAL_CO_TRY(co_await join_update(directory_id, recall_sole_writer(directory_id)));
     co_return {};
   }
   while (updates_.contains(directory_id) || get_source(directory_id) != TimeSource::kInode)
     SHOAL_CO_TRY(co_await join_update(directory_id, acquire_lease(directory_id)));
-  // A failed change must not make the directory busy, which would replace the time.
   directories_[directory_id].activity = {};
   guard = start_update(directory_id);
   guard->delays_attachments = true;
@@ -138,20 +191,18 @@ ShareLeases::Update ShareLeases::start_update(InodeId directory_id) {
 
 Task<Status> ShareLeases::join_update(InodeId directory_id, Task<Status> task) {
   const Promise<Status> result(context_.loop);
-  if (const auto running = updates_.find(directory_id); running != updates_.end()) {
-    running->second->waiters.push_back(result);
-    // Its failure does not concern this caller.
-    static_cast<void>(co_await result.get_future());
-    co_return {};
-  }
   const auto run_update = [](Update update, Task<Status> update_task) -> Task<> {
     update->status = co_await update_task;
   };
-  Update update = start_update(directory_id);
-  update->waiters.push_back(result);
-  tasks_.spawn(run_update(std::move(update), std::move(task)));
+  if (const auto running = updates_.find(directory_id); running != updates_.end()) {
+    running->second->waiters.push_back(result);
+  } else {
+    Update update = start_update(directory_id);
+    update->waiters.push_back(result);
+    tasks_.spawn(run_update(std::move(update), std::move(task)));
+  }
   const Status status = co_await result.get_future();
-  // The request is repeated, and then finds the removal or the handoff.
+  // The request is repeated, and then finds the removal, the handoff or the set that was down.
   co_return status ? Status() : ErrorCode::kUnavailable;
 }
 
@@ -177,75 +228,88 @@ Task<Status> ShareLeases::log_lease(InodeId directory_id, pb::ShareLease::State 
   co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
 }
 
-Task<Status> ShareLeases::acquire_lease(InodeId directory_id) {
+Task<Status> ShareLeases::acquire_lease(InodeId directory_id, bool makes_copy) {
   SHOAL_CO_TRY(co_await end_busy_state(directory_id));
   UpdateState& update = *updates_.at(directory_id);
   update.delays_attachments = is_enforced(SafetyRule::kDelayAttachments);
   const MonotonicTime start_time = context_.loop.now();
   const Timestamp acquired_at = last_acquired_at_;
   directories_[directory_id].attached_shares.check_home(acquired_at);
-  const AttachedShares shares = directories_[directory_id].attached_shares;
-  Timestamp last_change = 0;
+  AttachedShares shares = directories_[directory_id].attached_shares;
+  // After a failure, the lease may have been logged without the copy's update.
+  std::optional<DirectoryCopy> copy;
+  if (DirectoryCopy* previous_copy = find_copy(directory_id)) {
+    copy = std::move(*previous_copy);
+  } else if (makes_copy) {
+    copy.emplace(directory_id, context_.state.get_identity());
+    shares = {};
+  }
+  copies_.erase(directory_id);
+  AttachedShares::Changes changes;
   const auto end_attachments = [&]() -> Task<Status> {
-    SHOAL_CO_ASSIGN(last_change, co_await shares.end_attachments(context_.router, directory_id));
+    SHOAL_CO_ASSIGN(changes,
+                    co_await shares.end_attachments(context_.router, directory_id, copy.has_value()));
     co_return {};
   };
   const auto is_too_slow = [&, slots = shares.get_slots()] {
-    const MonotonicTime now = context_.loop.now();
-    if ((now >= start_time + kAcquisitionTimeout || now < outage_end_time_) &&
-        has_unreachable_owner(context_.router, slots)) {
-      outage_end_time_ = now + kOutageMemory;
-      return true;
-    }
-    return now >= start_time + (update.has_delayed_attachment ? kMaxAttachmentDelay : kAcquisitionTimeout);
+    const Duration timeout = update.has_delayed_attachment ? kMaxAttachmentDelay : kAcquisitionTimeout;
+    return context_.loop.now() >= start_time + timeout || has_unreachable_owner(context_.router, slots);
   };
-  SHOAL_CO_TRY(co_await run_unless_cancelled(context_.loop, is_too_slow, end_attachments()));
-  if (last_acquired_at_ != acquired_at) co_return ErrorCode::kConflict;
-  SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::HELD, /*writer_id=*/0, last_change));
+  const Status status = co_await run_unless_cancelled(context_.loop, is_too_slow, end_attachments());
   directories_[directory_id].activity.record_acquisition(context_.loop.now(),
                                                          context_.loop.now() - start_time);
+  SHOAL_CO_TRY(status);
+  if (last_acquired_at_ != acquired_at || !context_.state.owns(get_slot(directory_id)))
+    co_return ErrorCode::kConflict;
+  SHOAL_CO_ASSIGN(const pb::Inode inode, get_directory(context_.state, directory_id));
+  SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::HELD, /*writer_id=*/0,
+                                  compute_final_time(inode.attributes(), changes.last_change)));
+  if (copy && copy->try_replace_entries(changes.slots, changes.replies))
+    copies_[directory_id] = *std::move(copy);
   co_return {};
 }
 
 Task<Status> ShareLeases::determine_times(InodeId directory_id) {
-  const bool is_changing = context_.loop.now() < directories_[directory_id].activity.get_silence_time();
-  if (!is_changing) {
-    const Status status = co_await acquire_lease(directory_id);
-    if (status.code() != ErrorCode::kUnavailable && status.code() != ErrorCode::kTimeout) co_return status;
-  }
-  updates_.at(directory_id)->delays_attachments = false;
-  co_return co_await begin_busy_state(directory_id);
-}
-
-Task<Status> ShareLeases::release_lease(InodeId directory_id, std::uint64_t session_id) {
-  if (get_source(directory_id) == TimeSource::kSoleWriter) {
-    if (is_enforced(SafetyRule::kOrderAfterSoleWriter)) co_return co_await determine_times(directory_id);
-    co_return co_await log_lease(directory_id, pb::ShareLease::NONE);
-  }
-  if (get_source(directory_id) != TimeSource::kInode) co_return {};
-  Directory& directory = directories_[directory_id];
-  directory.attached_shares = AttachedShares(last_acquired_at_);
-  directory.activity.cancel_reports();
-  const bool is_sole_writer = directory.activity.record_writer(session_id);
-  if (directory.activity.is_contended(context_.loop.now())) co_return co_await begin_busy_state(directory_id);
-  co_return co_await log_lease(directory_id, is_sole_writer ? pb::ShareLease::HELD : pb::ShareLease::NONE,
-                               is_sole_writer ? session_id : 0);
-}
-
-Task<Status> ShareLeases::begin_busy_state(InodeId directory_id) {
+  if (get_source(directory_id) == TimeSource::kSoleWriter ||
+      context_.loop.now() >= directories_[directory_id].activity.get_silence_time())
+    co_return co_await acquire_lease(directory_id);
   SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::BUSY));
   watch_busy_directory(directory_id);
   co_return {};
 }
 
-// Also continues after a former leader.
+Task<Status> ShareLeases::release_lease(InodeId directory_id, std::uint64_t session_id) {
+  if (get_source(directory_id) == TimeSource::kSoleWriter)
+    co_return co_await recall_sole_writer(directory_id);
+  Directory& directory = directories_[directory_id];
+  directory.attached_shares = AttachedShares(last_acquired_at_);
+  directory.activity.cancel_reports();
+  const bool is_sole_writer =
+      directory.activity.record_writer(session_id) && !directory.activity.is_contended(context_.loop.now());
+  co_return co_await log_lease(directory_id, is_sole_writer ? pb::ShareLease::HELD : pb::ShareLease::NONE,
+                               is_sole_writer ? session_id : 0);
+}
+
+// A change does not wait for a set that is down.
+Task<Status> ShareLeases::recall_sole_writer(InodeId directory_id) {
+  if (!is_enforced(SafetyRule::kOrderAfterSoleWriter))
+    co_return co_await log_lease(directory_id, pb::ShareLease::NONE);
+  updates_.at(directory_id)->has_delayed_attachment = true;
+  const Status status = co_await acquire_lease(directory_id);
+  if (status) co_return {};
+  co_return co_await log_lease(directory_id, pb::ShareLease::RECALLED);
+}
+
 Task<Status> ShareLeases::end_busy_state(InodeId directory_id) {
-  if (get_directory_state(directory_id).share_lease().state() == pb::ShareLease::BUSY)
-    SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::SETTLING));
-  if (get_directory_state(directory_id).share_lease().state() != pb::ShareLease::SETTLING) co_return {};
-  if (is_enforced(SafetyRule::kSettleBusyTimes))
-    co_await sleep_for(context_.loop, add_clock_error(kBusyTimeLead));
+  if (get_source(directory_id) != TimeSource::kClock) co_return {};
   co_return co_await log_lease(directory_id, pb::ShareLease::NONE);
+}
+
+Task<> ShareLeases::wait_for_reports(InodeId directory_id, std::uint64_t report_count) {
+  const auto count_reports = [&] { return directories_[directory_id].activity.get_report_count(); };
+  for (const std::uint64_t end_count = count_reports() + report_count;
+       count_reports() < end_count && get_source(directory_id) == TimeSource::kClock;)
+    co_await sleep_for(context_.loop, kReportPollPeriod);
 }
 
 void ShareLeases::watch_busy_directory(InodeId directory_id) {
@@ -260,12 +324,9 @@ Task<> ShareLeases::wait_for_silence(InodeId directory_id) {
     const Duration delay = check_time - context_.loop.now();
     co_await sleep_for(context_.loop, delay / 2);
     co_await sleep_for(context_.loop, delay / 2);
-    const Directory& directory = directories_[directory_id];
-    check_time = directory.activity.get_silence_time();
+    check_time = directories_[directory_id].activity.get_silence_time();
     if (check_time > context_.loop.now()) continue;
-    // The next read would only fail to acquire the lease.
-    if (!has_unreachable_owner(context_.router, directory.attached_shares.get_slots()))
-      static_cast<void>(co_await join_update(directory_id, end_busy_state(directory_id)));
+    static_cast<void>(co_await join_update(directory_id, end_busy_state(directory_id)));
     check_time = context_.loop.now() + ShareActivity::kSilenceTimeout;
   }
 }

@@ -5,13 +5,13 @@
 //   (state/namespace/wide_directories.h), and its next request to attach is the recall.
 // - kSoleWriter: that lease exempts one session. It follows two recalls in a row by that session.
 // - kShares: any set may attach. A read acquires the lease, from the attached sets alone.
-// - kClock: it replaces kShares while acquisitions are frequent or impossible, and ends once the sets report
-//   no change. The directory then counts as changed when the times that clients have reported have passed.
+// - kClock: it replaces kShares if acquisitions are frequent and the sets report changes, and ends once they
+//   report none.
 //
 // Invariants:
 // - From the start of an acquisition to the end of its lease, only the sole writer gets an attachment.
-// - An attachment raises its set's clock to the home's. So a change after the lease advances the times, and
-//   another session may follow a sole writer only after an acquisition, or with kClock.
+// - An attachment raises its set's clock to the home's, so a change after the lease advances the times.
+// - No time that a client has reported for kClock is stored, so the times under a lease are exact.
 #pragma once
 
 #include <map>
@@ -20,6 +20,7 @@
 
 #include "protocol/share_lease_rules.h"
 #include "server/directories/attached_shares.h"
+#include "server/directories/directory_copy.h"
 #include "server/directories/share_activity.h"
 #include "server/leases/lease_manager.h"
 #include "server/service/leader_context.h"
@@ -32,19 +33,30 @@ class ShareLeases {
   // No other update of its directory starts while it exists.
   using Update = std::shared_ptr<UpdateState>;
 
+  // The progress of one request.
+  struct Read {
+    bool has_failed = false;
+    bool has_waited = false;
+  };
+
   ShareLeases(LeaderContext& context, LeaseManager& leases);
 
   void handle_applied_command();
 
   // Returns false if `request` needs times that `attributes` do not give. Call update_for_read and read
   // again.
-  bool try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes);
-  Task<Status> update_for_read(InodeId directory_id);
+  bool try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes, const Read& read);
+  Task<Status> update_for_read(const pb::SetRequest& request, InodeId directory_id, Read& read);
 
   // Records the attachment, and describes it in `response`. Otherwise call update_for_change and try again.
   bool try_attach(const pb::FetchDirectory& request, pb::SetResponse& response);
   Task<Status> update_for_change(const pb::FetchDirectory& request);
   void record_report(InodeId directory_id, pb::SetResponse& response);
+
+  // The pointer is valid until the next call.
+  const DirectoryCopy* find_current_copy(InodeId directory_id);
+  // Does nothing if a listing of the shares is cheaper.
+  Task<> update_copy(const pb::ListDirectoryCopy& request);
 
   // Returns the wide directory whose attributes `request` changes, if its timestamp must exceed those of the
   // shares' changes, and otherwise 0.
@@ -67,12 +79,16 @@ class ShareLeases {
   Task<Status> join_update(InodeId directory_id, Task<Status> task);
   Task<Status> log_lease(InodeId directory_id, pb::ShareLease::State state, std::uint64_t writer_id = 0,
                          Timestamp modified_at = 0);
-  Task<Status> acquire_lease(InodeId directory_id);
+  Task<Status> acquire_lease(InodeId directory_id, bool makes_copy = false);
+  DirectoryCopy* find_copy(InodeId directory_id);
   Task<Status> determine_times(InodeId directory_id);
   Task<Status> release_lease(InodeId directory_id, std::uint64_t session_id);
-  Task<Status> begin_busy_state(InodeId directory_id);
+  Task<Status> recall_sole_writer(InodeId directory_id);
   Task<Status> end_busy_state(InodeId directory_id);
 
+  void schedule_report(InodeId directory_id, pb::SetResponse& response);
+  // Returns once the busy directory has had `report_count` more reports, or is no longer busy.
+  Task<> wait_for_reports(InodeId directory_id, std::uint64_t report_count);
   void watch_busy_directory(InodeId directory_id);
   Task<> wait_for_silence(InodeId directory_id);
   Task<> watch_inherited_directories();
@@ -80,9 +96,8 @@ class ShareLeases {
   LeaderContext& context_;
   LeaseManager& leases_;
   Timestamp last_acquired_at_;
-  MonotonicTime outage_end_time_ =
-      MonotonicTime::min();  // Until then, no acquisition waits for an unreachable set.
   GenerationCache<InodeId, Directory> directories_{16384};
+  GenerationCache<InodeId, DirectoryCopy> copies_{256};  // As of their last acquisitions.
   std::map<InodeId, UpdateState*> updates_;
   std::set<InodeId> watched_ids_;
   TaskScope tasks_;

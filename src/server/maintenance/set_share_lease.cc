@@ -14,15 +14,13 @@ Status apply_command(const pb::SetCommand& command, const ApplyContext& context)
   SHOAL_ASSIGN(pb::Inode inode, get_directory(context.state, update.directory_id()));
   pb::DirectoryState& directory = *inode.mutable_attributes()->mutable_directory();
   if (directory.share_lease().changed_at() != update.lease().changed_at()) return ErrorCode::kConflict;
-  const bool was_busy = directory.share_lease().state() == pb::ShareLease::SETTLING;
   if (update.lease().state() == pb::ShareLease::NONE) {
     directory.clear_share_lease();
   } else {
     *directory.mutable_share_lease() = update.lease();
     directory.mutable_share_lease()->set_changed_at(context.state.get_clock());
   }
-  update_modification_time(context.state, *inode.mutable_attributes(),
-                           was_busy ? context.state.get_clock() : update.modified_at());
+  update_modification_time(context.state, *inode.mutable_attributes(), update.modified_at());
   put_inode(context.state, inode);
   return {};
 }

@@ -44,6 +44,7 @@ std::span<const Operation* const> list_operations() {
       &kInitializeSetOperation,
       &kLeaseShareOperation,
       &kListDataRangesOperation,
+      &kListDirectoryCopyOperation,
       &kListNarrowDirectoryOperation,
       &kListWatcherOperation,
       &kListWideDirectoryOperation,

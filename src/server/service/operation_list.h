@@ -43,6 +43,7 @@ extern const Operation kImportBatchOperation;
 extern const Operation kInitializeSetOperation;
 extern const Operation kLeaseShareOperation;
 extern const Operation kListDataRangesOperation;
+extern const Operation kListDirectoryCopyOperation;
 extern const Operation kListNarrowDirectoryOperation;
 extern const Operation kListWatcherOperation;
 extern const Operation kListWideDirectoryOperation;

@@ -9,17 +9,17 @@ namespace {
 Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_for_mark) {
   const pb::SetRequest& request = call.request;
   pb::SetResponse& response = call.reply.response;
-  while (true) {
+  for (ShareLeases::Read times_read;;) {
     SHOAL_CO_TRY(co_await begin_read(leader, call));
     const Status status =
         find_operation(request)->read(request, {leader.context.state, leader.context.moves, response});
     // A missing name can be leased.
     if (!request.has_lookup() || status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
     if (!status) set_status(*response.mutable_outcome(), status);
-    if (leader.share_leases.try_admit_read(request, response.outcome().attributes())) break;
+    if (leader.share_leases.try_admit_read(request, response.outcome().attributes(), times_read)) break;
     const InodeId directory_id = response.outcome().attributes().inode_id();
     response.Clear();
-    SHOAL_CO_TRY(co_await leader.share_leases.update_for_read(directory_id));
+    SHOAL_CO_TRY(co_await leader.share_leases.update_for_read(request, directory_id, times_read));
   }
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())

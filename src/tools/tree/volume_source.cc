@@ -83,7 +83,7 @@ class VolumeExtentReader final : public ExtentReader {
 
 Task<Result<Metadata>> read_metadata(Client& client, const Caller& caller, const Attributes& inode) {
   Metadata metadata;
-  metadata.attributes = inode;
+  SHOAL_CO_ASSIGN(metadata.attributes, co_await client.complete_times(inode));
   if (S_ISLNK(inode.mode)) {
     SHOAL_CO_ASSIGN(metadata.symlink_target, co_await client.read_symlink(inode.inode_id));
   } else if (S_ISREG(inode.mode) || S_ISDIR(inode.mode)) {

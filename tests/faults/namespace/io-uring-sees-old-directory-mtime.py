@@ -21,6 +21,8 @@ def check_times():
         if actual_time < (min_time := max(previous_time + 1, writer.get_times(f"/wide/new{index}")[0])):
             return f"after create {index}, mtime={actual_time} but expected at least {min_time}"
         previous_time = actual_time
+    create_time = writer.get_times(f"/wide/new{index}")[0]
+    require_within(lambda: int(run_command(program, path).stdout) == create_time, 30, "the mtime is exact")
     return None
 
 

@@ -34,9 +34,13 @@ def list_violations():
         log(f"50 calls of {call.__name__} polled {count} shares")
         return count
 
+    def has_constant_time():
+        """False for a busy directory, which needs no poll either."""
+        return os.stat(path).st_mtime_ns == os.stat(path).st_mtime_ns
+
     violations = []
     for call in (stat_file, publish_file):
-        if not wait_until(lambda: count_polls(call) == 0, 30, 0.5):
+        if not wait_until(lambda: count_polls(call) == 0 and has_constant_time(), 30, 0.5):
             violations.append(f"{call.__name__} keeps asking every set")
         previous_time = os.stat(path).st_mtime_ns
         client.mkdir(f"/wide/{call.__name__}", 0o755)

@@ -1,11 +1,10 @@
 """One client creates files in a wide directory, and a mount must show each create in the directory's mtime, however
-stat reaches the directory. Then a set stops: stat must show that set's last create, and other calls must not wait.
+stat reaches the directory. Then a set stops: stat must wait for that set's last create, and other calls must not.
 With --control the directory is narrow, and no set stops.
 """
 # Properties: seconds=20 timeout=170
 import os
 import subprocess
-import time
 
 from harness import IS_CONTROL, TEST_DIRECTORY, BridgedCluster, make_directory_on_set, require_within, run_test
 
@@ -21,15 +20,14 @@ def list_outage_violations(cluster, writer, directory, path):
     os.unlink(f"{path}/{second}")
     writer.unlink(f"{directory}/{remote_name}")
     writer.publish_file(f"{directory}/{remote_name}")
-    create_time = writer.get_times(f"{directory}/{remote_name}")[0]
     cluster.stop_nodes(*cluster.list_members(2))
     violations = []
-    if os.stat(path).st_mtime_ns < create_time:
-        violations.append("the mtime lacks the last create of the set that is down")
     commands = f"stat {path}/{first}", f"cd {path} && stat {first}", f"! stat {path}/{second}", f"touch {path}/{second}"
     for command in commands:
         if subprocess.run(["timeout", "-sKILL", "30", "sh", "-c", command], capture_output=True).returncode != 0:
             violations.append(f"'{command}' did not succeed while a set was down")
+    if subprocess.run(["timeout", "-sKILL", "4", "stat", path], capture_output=True).returncode == 0:
+        violations.append("stat of the directory succeeded while a set was down")
     return violations
 
 
@@ -43,7 +41,6 @@ def list_violations():
     path = cluster.mount_volume() + directory
     require_within(lambda: IS_CONTROL or os.stat(path).st_nlink == 1, 60, "the directory is wide")
     os.symlink(".", f"{path}/link")
-    time.sleep(1.1)  # A mount that is changing a busy directory caches its times.
     os.symlink(path, f"{TEST_DIRECTORY}/link")
     descriptor = os.open(path, os.O_RDONLY)
     targets = [path + suffix for suffix in ("", "/", "/.", "/child/..", "/link")]
@@ -57,6 +54,7 @@ def list_violations():
             violations.add(f"the mtime of {target} lacks the last create")
         previous_time = actual_time
     os.close(descriptor)
+    require_within(lambda: os.stat(path).st_mtime_ns == create_time, 30, "the mtime is that of the last create")
     return sorted(violations) + ([] if IS_CONTROL else list_outage_violations(cluster, writer, directory, path))
 
 
