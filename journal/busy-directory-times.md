@@ -1,6 +1,6 @@
 # The times of a busy wide directory
 
-This replaces the polls of [share-leases.md](share-leases.md).
+This continues [share-leases.md](share-leases.md). Three designs were built. The exact one is the default, and does not solve the case of callers that the mount cannot see.
 
 **Problem.** The kernel sends the same request for `stat` of a directory and for each path through it, and exact times of a wide directory needed a poll of every set.
 In the run of 0.5.0 on 11,340 mounts, directory times cost 4.6 of 23.8 server requests for a publish (`get_directory_time` 2.9, `poll_directory_time` 1.0, `touch_directories` 0.7), and saturated one leader.
@@ -8,9 +8,7 @@ On one machine they cost 7.6 of a publish's 23.1 kernel requests, each with a re
 
 Exact times must ask every set that may have changed the directory: without synchronized clocks, a set cannot tell a change just before a `stat` from one just after it.
 
-## Options
-
-Only the last was built. The others were computed, or rejected on paper.
+## Options that were not built
 
 | Option | Result |
 |---|---|
@@ -19,29 +17,28 @@ Only the last was built. The others were computed, or rejected on paper.
 | The home logs a bound 0.4 s ahead, and sets need a permit to change the directory before it | No clock is compared. But each step of the bound makes every mount read it again, and each set asks for a permit: two more requests for a publish at 5 publishes a second and mount. A failover of the home stops all writers |
 | Each change sets the time 0.4 s ahead, so whoever knows a recent change can answer | Final at once, and needs no state. But a mount still needs one request for each directory and 0.4 s |
 | The home samples the sets to learn whether the directory is still changing | With 133 sets and 10 changes a second, 40 requests for each change |
-| **"Busy" is a logged state, under an ordinary lease. A client then reports the current time** | No request while the state lasts |
 
-## The design
+Collectors would bound a leader's load, but not the cost of `busy-wide-directory-polls-every-set`: 8 collectors with 10 polls a second on 12 sets are 960 requests a second, and each of a publish's permission checks would wait for one.
 
-The [specification](specifications/architecture.md#times-of-a-wide-directory) has the states. These choices were not obvious.
+## The three designs
 
-- **Exact times come first.** If any change made a directory busy, `touch d/x; tar c d` would report "file changed as we read it". So a read ends the attachments, and only frequent such reads make it busy. The sole writer's lease stays for the same reason.
-- **Only attached sets are asked.** Each was attached for a change, so the cost is at most two requests for each change, whatever the number of sets. The list is only in the leader's memory: logging it would cost a commit for each attachment. After a takeover, the first read asks every set.
-- **Each call gives a later time,** so a program that caches a listing under the directory's time is right by construction.
-- **No reported time is stored.** The final time is that of the last change, although that is a step back. Without a lead, each later change still exceeds every reported time.
-- **The home schedules the reports,** 25 ms apart. A fixed period for each set would give 133 times the load, and a probability needs the rate. With 60 ms, random arrivals would end a busy state by mistake every few seconds (computed).
-- **In an outage, `stat` waits.** So the mount still needs the code that tells it from a walk, but only then.
-- **The look at the caller stays for a directory without a lease on its times.** It is only an optimization now. Narrow directories need it, and without it each walk through a slowly changing wide one would cost two commits at the home.
+Server requests for a publish in that test: 12 sets, 6 mounts, 8 directories, one run each on a busy machine.
 
-## What clocks decide
+| Design | Commit | Plain | With `os.makedirs` | Invisible callers | Wrong answers |
+|---|---|--:|--:|--:|---|
+| 0.5.0 | | 5 | 27 | 88 to 96 | None |
+| Running ahead | 6e64eef7 | 10.0 | | 21.8 | Lasting; see below |
+| Stepping back | "Store no reported time of a busy wide directory" | 7.6, 9.6 | 10.3 or 11.6 | 10.3 or 11.6 | The times go back once |
+| **Exact** | The next one | 5.8, 6.5 | 22.2 | 88.1 | None known |
 
-A client's estimate of the servers' time only decides how the reported time compares with the times of files. That each change alters it, and that the final time is exact, needs no clock.
-A delayed reply used to set that estimate back by its delay. It now moves only as far as the reply's sending and arrival require.
+The first two cost more in the plain case, because frequent walks made a directory busy, and at 4 changes a second it kept leaving that state.
 
-## Wrong guesses
+### Running ahead
 
-The first version kept times that never decrease: it reported the current time and 50 ms, let a writer's kernel cache that, and stored the home's time at the end of the busy state.
-It also made a directory busy when an attached set was down, which removed the resolution of callers' paths. All of its own tests passed. A model that tested it independently found:
+"Busy" is a state that the home logs, under an ordinary read lease. A client then reports the current time and 50 ms without a request, and a writer's kernel caches that.
+The sets report changes at times that the home assigns, 25 ms apart. After 0.3 s without a report, the home stores its own time, so that no time goes back. An outage also made a directory busy, which removed the resolution of callers' paths.
+
+All of its own tests passed. A model that tested it independently found these, each absent from 0.5.0. They are now tests of the exact design.
 
 | Test | Result | Cause |
 |---|---|---|
@@ -49,7 +46,22 @@ It also made a directory busy when an attached set was down, which removed the r
 | `outage-makes-old-directory-look-new` | The time became that of the end of an outage | The same |
 | `failed-change-replaces-directory-mtime` | 40 failed calls of `rmdir` replaced a time that `tar` had set | An attachment counted as a change |
 | `busy-directory-stat-misses-change` | 1,750 of 2,000 calls missed a create, and 419 went back within one thread | The kernel's cache. It keeps the first of two concurrent replies |
-| `tar-fails-after-job` | "File changed as we read it" in 10 of 10 rounds | The times were not yet final. `opendir` now waits |
+| `tar-fails-after-job` | "File changed as we read it" in 10 of 10 rounds | The times were not yet final. |
 
-So "never lag", "never go back" and "no lasting error" cannot all hold without asking the sets: whoever reports the current time cannot know that the last change has passed.
-The step back is the one that harmed no program.
+With servers' clocks 20 ms apart, mounts also disagreed for good on the final time, by up to 19 ms. Python's importer, `git status` with its untracked cache and `rsync` were right.
+
+"Never lag", "never go back" and "no lasting error" cannot all hold without asking the sets: whoever reports the current time cannot know that the last change has passed.
+
+### Stepping back
+
+The busy time has no lead and no kernel cache, and is never stored. At the end of the busy state the times go back to those of the last change, by up to 0.5 s. Each later change still exceeds every reported time, as far as the clocks agree.
+`opendir` waits until the directory changes again or its times are final, and `stat` waits in an outage. It passed all five tests above, once each, but had no independent tester.
+It was rejected because times must not go back. One defect is known: with a set's clock 0.3 s ahead, the first busy time can equal the last exact one, so three of its scenarios fail. The lower bound in `report_times` lacks a step of 1 µs.
+
+### Exact
+
+- **A walk needs only the lease on the permissions,** also that of a `stat` of a file in the directory. So the approximate times are gone, with their polls and their leases of 450 ms.
+- **A read acquires the share lease from the attached sets alone.** Each was attached for a change, so that costs at most two requests for each change, whatever the number of sets. The list is only in the leader's memory: logging it would cost a commit for each attachment.
+- **Short leases lead to polls.** An acquisition delays writers and makes every set attach again, so its delay doubles while the leases last under 1 s. That replaces the sets' lists of recent writers.
+- **The home orders `utimensat`** by holding the lease during it, instead of two polls by the client.
+- **A sole writer needs no term.** If its set is down at the recall, the next acquisition adds 1 µs.

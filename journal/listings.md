@@ -92,4 +92,4 @@ On 12 sets, each listing of a directory with 10 entries cost two requests to eve
 | The home logs which slots hold entries | Not built. It enlarges every reply with the directory's attributes, and 10 entries still need 7 sets |
 | The home's leader keeps the entries in memory (chosen) | One request. The acquisition of the share lease asks the sets that have changed the directory anyway, and their replies bring their entries |
 
-A new copy costs a commit on every set, so a client asks for one only at its third small listing. A listing acquires the lease only while that cannot make the directory busy.
+A new copy costs a commit on every set, so a client asks for one only at its third small listing. A listing acquires the lease only while the last ones have lasted.

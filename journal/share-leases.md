@@ -1,6 +1,6 @@
 # Exact times of a wide directory without a request to every set for each call
 
-[busy-directory-times.md](busy-directory-times.md) has since replaced the polls.
+[busy-directory-times.md](busy-directory-times.md) has since changed when and from which sets the lease is acquired.
 
 **Problem.** Each `stat` of a wide directory sent one or two requests to every set, so each set's load grew with all callers of the volume.
 A caller that the mount cannot trace paid that for every path through the directory: its publish took 9 ms instead of 2.4.

@@ -102,7 +102,7 @@ A queue can hold only handshakes and the data of closed connections, so that the
 | Entries | All in the home slot | Spread over all slots |
 | Listing, `rmdir` | One set | Every set. A small one that is listed repeatedly needs only the home |
 | Rename within it | One commit | One commit on one set, otherwise [two](#operations-across-sets) |
-| Times | Exact, from the home | [From the home](#times-of-a-wide-directory), which asks the sets that have changed it. While it is busy, they are the current time |
+| Times | Exact, from the home | [From the home](#times-of-a-wide-directory), which asks the sets that have changed it. It polls every set while several clients write |
 
 A directory starts narrow, and becomes wide for good when one of these holds:
 
@@ -125,7 +125,7 @@ A listing is a snapshot, and is read in pages of up to 4,096 entries.
 |---|---|---|
 | Narrow, up to 4,096 entries | One reply | None |
 | Narrow and larger | *Pinned* at its home, which also works across a widening | 2, at the home only |
-| Wide, up to 256 entries in a session's last two listings, and not busy | One reply, from a copy in the home's memory. An acquisition of the [share lease](#times-of-a-wide-directory) updates it | 1 on each set that has changed it. 1 on every set for a new copy |
+| Wide, up to 256 entries in a session's last two listings, and a share lease would last | One reply, from a copy in the home's memory. An acquisition of the [share lease](#times-of-a-wide-directory) updates it | 1 on each set that has changed it. 1 on every set for a new copy |
 | Wide, up to about 32,768 entries, and unchanged meanwhile | Read from all sets in parallel. Each then confirms that its share is unchanged | None |
 | Any other | Pinned on every set, at the greatest of their clocks | 2 or 3 |
 
@@ -141,18 +141,15 @@ Each change of that state recalls the read leases on the directory's attributes.
 | *Share lease*: no set is attached | The inode's | None under a [read lease](../../docs/caching.md), and otherwise one request | When a set attaches, with one commit at the home |
 | Share lease with a *sole writer*, a session that has ended the lease twice in a row | The later of the inode's and that session's last change | The same, for that session | When another session reads or changes the directory, or two changes of the writer overlap |
 | No lease | Unknown | The home acquires the lease: one commit on each attached set, and one at the home | With that `stat` |
-| *Busy* | The current time, as the client estimates it from the servers' replies | As under a share lease | 0.3 s after the sets' last report of a change |
+| No lease, and the last ones were short | The latest of all shares | One more request, to the home, which polls every set that owns slots | When a poll finds no change for 1 s, or after a delay |
 
-A directory becomes busy if the lease is acquired over 8 times at more than 4 a second, or fewer times if that is slow, and a set then reports a committed change.
-The sets report at times that the home assigns, so it gets at most 40 reports a second. After a failover or a move of the home, the first acquisition asks every set.
+After three leases in a row of under 1 s, the home acquires none for 1 s. That delay doubles with each further short lease, up to 32 s. After a failover or a move of the home, the first acquisition asks every set.
 
-- While it is busy, each call of a session gives a later time than its last, so no change is missed. That holds for clock errors of up to 2 s. The kernel caches no such time.
-- That time is not earlier than that of a file which the session has seen. As far as the clocks agree, it lies between the times of all earlier and all later changes.
-- It is never stored. After the busy state the times are those of the last change, so they go back by up to 0.5 s, once.
-- `opendir` of a busy directory waits until it changes again or its times are final. So `tar` finds no change in a directory whose writers have ended.
+One poll serves all calls that arrived before it, and busy clients combine their calls through their [proxies](caching.md#lease-proxies). A home sends at most 8,000 such requests a second.
+The next poll raises each set's clock to the result before the calls return, so every later change advances the time. After a lease, the next attachment does that.
 
-An acquisition fails if an attached set is unreachable or does not answer for 1.5 s, or for 0.25 s while a change waits. Changes and [paths](caching.md#permission-checks-of-a-wide-directory) then continue.
-`stat` waits for that set, and so does setting the modification time to a given value.
+An acquisition fails if an attached set is unreachable or does not answer for 1.5 s, or for 0.25 s while a change waits. Changes then continue.
+`stat` waits for that set, and so does setting the modification time to a given value. If the failure ends a sole writer's lease, the next acquisition adds 1 µs, since that writer may have seen the latest time.
 
 For snapshots, a set also reports its first change to the home, and defers further reports for 2 minutes.
 

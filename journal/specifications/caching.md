@@ -6,7 +6,7 @@ A client answers from a cache only under a lease. The log names the holders, so 
 
 | Lease | Covers | Asked for | Term | Another client's change |
 |---|---|---|---|---|
-| Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [busy or has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use | The [session](#sessions)'s | Recalls it first |
+| Read | A directory's name or permissions; all its attributes, if it was unchanged for 1 s, or is wide and [has a sole writer](architecture.md#times-of-a-wide-directory) | From the second use | The [session](#sessions)'s | Recalls it first |
 | Read | A file's name; its attributes and content | From the sixth use within pauses of 2 s, or by a sequential reader | The session's, for at most 9 s unless it is shared | Recalls it first |
 | [Watch](page-cache.md#watches) | An open file's pages and size in the kernel | At `open` | 2.4 s | Returns once the holder has applied it |
 | Write | Buffered writes of a file's only watcher | With the write that opens a tail. The commit that closes the tail ends it | The watch's | Recalls it first, as does a read, `stat` or `open` |
@@ -91,11 +91,10 @@ A client keeps about 131,000 entries of listings.
 ### Permission checks of a wide directory
 
 The kernel sends the same request for `stat` and for a permission check. With a lease on the directory's attributes, the mount answers both.
-Without one, reading the [times](architecture.md#times-of-a-wide-directory) can cost commits, so the mount reads the caller's system call from `/proc`. It answers `open`,
-`rename`, `mkdir` and the like from the lease on the directory's permissions. It reads the times for any other or unknown call, and once the directory gets 16 checks a second.
+Without one, the [times](architecture.md#times-of-a-wide-directory) can need every set, so the mount reads the caller's system call from `/proc`. It answers `open`,
+`rename`, `mkdir` and the like from the lease on the directory's permissions. So it does a `stat` whose path only passes through the directory. Once the directory gets 32 checks a second, it asks for a lease on all attributes, at most once a second.
 
-While a set that may have changed the directory is down, the times are unknown, and the mount resolves the caller's path to learn whether the directory is the target of a `stat`.
-For these callers every permission check may be one, so their paths wait for that set:
+For these callers every permission check may be a `stat`, so each path waits for a poll of every set while other clients change the directory:
 
 - A caller that the mount [may not trace](../../docs/mount.md#permission-to-trace), as one outside its PID namespace. Mount as root on the host to avoid that.
 - A 32-bit call, or one through `io_uring`.

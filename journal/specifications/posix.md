@@ -9,7 +9,7 @@ The rules and limits of release 0.4.0, case by case. [The manual](../../docs/pos
 | Access time | Reading [advances it](../../docs/mount.md#access-times) only once it is a day old, in the background |
 | `st_nlink` of a wide directory, of one that a release before 0.3.0 created, or of one in which an unreachable set is deciding a rename or removal that may concern a subdirectory | 1, which `find` and `du` take as unknown, as for a large directory of ext4 |
 | A rename between sets is aborted after a stall of 1.5 s | It advances its directory's times |
-| Times of a wide directory | They are the current time [while it is busy](architecture.md#times-of-a-wide-directory). `stat` waits for a set that has changed it and is down |
+| Times of a wide directory | `stat` waits for every set [while other clients change the directory](architecture.md#times-of-a-wide-directory). So does each path through it if the [mount cannot see the call](caching.md#permission-checks-of-a-wide-directory) |
 | Atomicity of `read` and `write` | Within each aligned MiB. For a descriptor that uses the page cache, that [needs `O_DIRECT`](page-cache.md#which-descriptors-use-the-page-cache). See also [calls that the kernel splits](page-cache.md#calls-that-the-kernel-splits) |
 | `seekdir` back by more than 65,536 entries | Repeats the listing. `readdir` fails with `ESTALE` if its names or their order have changed |
 | A removed directory that is still open, or such a FIFO after its inode is freed | `fstat` gives no links and the attributes that this mount saw last. `fchmod` and the like fail with `ESTALE` |

@@ -8,7 +8,6 @@ namespace shoal {
 enum class TimeSource : std::uint8_t {
   kInode,       // Its times have every change.
   kSoleWriter,  // They have every change except those of one session, which adds its own.
-  kClock,       // The directory is busy, so every moment counts as a change.
   kShares,      // Only the attached sets know their last changes.
 };
 
@@ -16,7 +15,6 @@ inline TimeSource get_time_source(const pb::DirectoryState& directory, std::uint
   if (directory.spread() != pb::SPREAD_WIDE) return TimeSource::kInode;
   const pb::ShareLease& lease = directory.share_lease();
   if (lease.incarnation_id() != incarnation_id) return TimeSource::kShares;
-  if (lease.state() == pb::ShareLease::BUSY) return TimeSource::kClock;
   if (lease.state() != pb::ShareLease::HELD) return TimeSource::kShares;
   return lease.writer_id() == 0 ? TimeSource::kInode : TimeSource::kSoleWriter;
 }

@@ -14,16 +14,12 @@ namespace shoal {
 
 class LeaderClocks {
  public:
-  void record_reply(SetId set_id, const pb::LeaderTime& time, MonotonicTime sent_at,
-                    MonotonicTime received_at) {
+  void record_reply(SetId set_id, const pb::LeaderTime& time, MonotonicTime received_at) {
     samples_[set_id] = {time.leader_id(), Duration(time.time_ns()), received_at};
-    // A delayed reply does not set the estimate back.
-    const Duration wall_time(time.agreed_time());
-    wall_time_offset_ = std::clamp(wall_time_offset_, wall_time - received_at.time_since_epoch(),
-                                   wall_time - sent_at.time_since_epoch());
+    wall_time_offset_ = Duration(time.agreed_time()) - received_at.time_since_epoch();
   }
 
-  // Extrapolates the leaders' wall time to `time`.
+  // Extrapolates the wall time in the latest reply to `time`.
   [[nodiscard]] Duration estimate_wall_time(MonotonicTime time) const {
     return time.time_since_epoch() + wall_time_offset_;
   }

@@ -8,7 +8,8 @@ namespace {
 
 constexpr std::array kLeasedOperations{pb::SetRequest::kLookup,         pb::SetRequest::kGetAttributes,
                                        pb::SetRequest::kGetPermissions, pb::SetRequest::kGetInode,
-                                       pb::SetRequest::kReadChunk,      pb::SetRequest::kListNarrowDirectory};
+                                       pb::SetRequest::kReadChunk,      pb::SetRequest::kListNarrowDirectory,
+                                       pb::SetRequest::kGetExactTimes};
 
 }  // namespace
 
@@ -37,6 +38,9 @@ pb::SetRequest make_owner_request(const LeasedRead& read) {
       break;
     case pb::SetRequest::kListNarrowDirectory:
       request.set_list_narrow_directory(read.inode_id);
+      break;
+    case pb::SetRequest::kGetExactTimes:
+      request.set_get_exact_times(read.inode_id);
       break;
     case pb::SetRequest::kReadChunk:
       request.mutable_read_chunk()->set_inode_id(read.inode_id);

@@ -54,7 +54,7 @@ TEST_F(ReadOnlyClockTest, RaisesAClockOnlyToThatOfAnotherSet) {
               IsError(ErrorCode::kInvalidArgument, "exceeds the clock of every set"));
   pb::SetRequest time_request;
   time_request.set_clock(future_time);
-  time_request.set_lease_share(kRootInodeId);
+  time_request.mutable_get_directory_time()->set_timestamp(future_time);
   EXPECT_THAT(call_owners(reader, kAllSlots, time_request), IsError(ErrorCode::kAccessDenied, ""));
   EXPECT_LT(reader.get_clock(), future_time);
 

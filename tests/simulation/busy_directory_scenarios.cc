@@ -28,6 +28,12 @@ void disturb_servers(TestBed& test_bed, InodeId directory_id) {
   cluster.wait_until_healthy();
 }
 
+std::int64_t fetch_modification_time(Simulation& simulation, Client& client, InodeId directory_id) {
+  const Attributes directory =
+      expect_value(simulation.run_task(client.get_attributes(directory_id)), "getattr");
+  return expect_value(simulation.run_task(client.complete_times(directory)), "stat").modification_time;
+}
+
 void run_deferred_directory_times(Simulation& simulation) {
   constexpr std::size_t kSetCount = 3;
   TestBed test_bed(simulation, generate_cluster_options(simulation, kSetCount), kNoWorkers);
@@ -38,14 +44,13 @@ void run_deferred_directory_times(Simulation& simulation) {
     const Location location{directory_id, std::to_string(file_count++)};
     return test_bed
         .expect_success({.type = OperationType::kCreate, .location = location, .file_type = S_IFREG})
-        .attributes.version;
+        .attributes.modification_time;
   };
-  const auto expect_version = [&](std::uint64_t version) {
+  const auto expect_time = [&](std::int64_t time) {
     simulation.run_for(1s);
-    const Attributes directory =
-        expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
-    expect_true(directory.version == version, "a wide directory has version {}, and its last change {}",
-                directory.version, version);
+    const std::int64_t actual_time = fetch_modification_time(simulation, reader, directory_id);
+    expect_true(actual_time == time, "a wide directory has the time {}, and its last change {}", actual_time,
+                time);
   };
   std::size_t message_count = 0;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
@@ -61,26 +66,26 @@ void run_deferred_directory_times(Simulation& simulation) {
   // A first request may try each member of the home.
   expect_true(message_count <= 3 * (kSetCount + 1), "times that nobody read cost {} requests", message_count);
 
-  const std::uint64_t deferred_version = create_file();
+  const std::int64_t deferred_time = create_file();
   disturb_servers(test_bed, directory_id);
-  expect_version(deferred_version);
-  std::uint64_t version = 0;
+  expect_time(deferred_time);
+  std::int64_t time = 0;
   for (int index = 0; index < 20; ++index) {
-    version = create_file();
-    expect_version(version);
+    time = create_file();
+    expect_time(time);
   }
-  for (int index = 0; index < 5; ++index) expect_version(version);
+  for (int index = 0; index < 5; ++index) expect_time(time);
   message_count = 0;
-  for (int index = 0; index < 5; ++index) expect_version(version);
+  for (int index = 0; index < 5; ++index) expect_time(time);
   expect_true(message_count == 0, "the times of a quiet directory cost {} requests", message_count);
   test_bed.verify_convergence();
 }
 
-// Returns the file's version.
-std::uint64_t create_file_on_set(TestBed& test_bed, InodeId directory_id, SetId set_id) {
+// Returns the file's time.
+std::int64_t create_file_on_set(TestBed& test_bed, InodeId directory_id, SetId set_id) {
   const Location location = test_bed.find_name_on_set(directory_id, set_id);
   return test_bed.expect_success({.type = OperationType::kCreate, .location = location, .file_type = S_IFREG})
-      .attributes.version;
+      .attributes.modification_time;
 }
 
 // A proxy leases the times of a directory that is quiet, but whose last change is still deferred. The home's
@@ -92,20 +97,18 @@ void run_home_failover_during_deferral(Simulation& simulation) {
   const SetId home_id = proxy_id % 3 + 1;
   const InodeId directory_id = test_bed.create_directory_on_set(home_id).second;
   const auto create_file = [&] { return create_file_on_set(test_bed, directory_id, proxy_id); };
-  const auto expect_version = [&](std::uint64_t version, Duration delay) {
+  const auto expect_time = [&](std::int64_t time, Duration delay) {
     simulation.run_for(delay);
-    const Attributes directory =
-        expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
-    expect_true(directory.version == version, "a wide directory's times are outdated after {} ms",
-                delay / 1ms);
+    const std::int64_t actual_time = fetch_modification_time(simulation, reader, directory_id);
+    expect_true(actual_time == time, "a wide directory's times are outdated after {} ms", delay / 1ms);
   };
-  const std::uint64_t first_version = create_file();
-  for (int index = 0; index < 4; ++index) expect_version(first_version, 2500ms);
+  const std::int64_t first_time = create_file();
+  for (int index = 0; index < 4; ++index) expect_time(first_time, 2500ms);
   create_file();
   simulation.run_for(1s);
-  expect_version(create_file(), 3s);
+  expect_time(create_file(), 3s);
   test_bed.get_cluster().find_leader(home_id)->machine.crash();
-  expect_version(create_file(), 1s);
+  expect_time(create_file(), 1s);
   test_bed.get_cluster().start_all_nodes();
   test_bed.verify_convergence();
 }
@@ -116,15 +119,14 @@ void run_failover_of_deferring_set(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const InodeId directory_id = test_bed.create_directory_on_set(1).second;
   Client& reader = test_bed.connect_client("reader").client;
-  std::uint64_t version = 0;
+  std::int64_t time = 0;
   for (int index = 0; index < 2; ++index) {
-    version = create_file_on_set(test_bed, directory_id, kDeferringSetId);
+    time = create_file_on_set(test_bed, directory_id, kDeferringSetId);
     simulation.run_for(30s);
   }
   test_bed.get_cluster().find_leader(kDeferringSetId)->machine.lose_power();
-  const Attributes directory = expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat");
-  expect_true(expect_value(simulation.run_task(reader.complete_times(directory)), "stat").version == version,
-              "a wide directory's times lack a change that is 30 s old");
+  const std::int64_t actual_time = fetch_modification_time(simulation, reader, directory_id);
+  expect_true(actual_time == time, "a wide directory's times lack a change that is 30 s old");
   test_bed.get_cluster().start_all_nodes();
   test_bed.verify_convergence();
 }

@@ -1,4 +1,4 @@
-// A directory's times have every change that has returned, and never go back.
+// The times of Client::complete_times have every change that has returned, and never go back.
 #include "simulation/bulk_operations.h"
 #include "simulation/failure.h"
 #include "simulation/scenario.h"
@@ -7,6 +7,11 @@
 
 namespace shoal::simulation {
 namespace {
+
+Task<Result<Attributes>> fetch_status(Client& client, InodeId directory_id) {
+  SHOAL_CO_ASSIGN(Attributes attributes, co_await client.get_attributes(directory_id));
+  co_return co_await client.complete_times(std::move(attributes));
+}
 
 // Each set has its own writer, so no writer carries one set's clock to another.
 void run_exact_directory_times(Simulation& simulation) {
@@ -17,7 +22,7 @@ void run_exact_directory_times(Simulation& simulation) {
   Client& reader = test_bed.connect_client("reader").client;
   std::int64_t last_time = 0;
   const auto read_time = [&] {
-    return expect_value(simulation.run_task(reader.get_attributes(directory_id)), "stat").modification_time;
+    return expect_value(simulation.run_task(fetch_status(reader, directory_id)), "stat").modification_time;
   };
   const auto expect_later_time = [&](std::string_view change) {
     const std::int64_t time = read_time();
@@ -33,7 +38,6 @@ void run_exact_directory_times(Simulation& simulation) {
         writers[index % kSetCount],
         {.type = OperationType::kCreate, .location = names.back(), .file_type = S_IFREG}));
     expect_later_time("a create");
-    simulation.run_for(1s);  // Otherwise the directory becomes busy.
   }
   simulation.run_for(2s);
   expect_true(read_time() == last_time, "the modification time changed without a change");
@@ -50,7 +54,7 @@ void run_exact_directory_times(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
-// No report of a drained set reaches the directory's home.
+// No report or poll of a drained set reaches the directory's home.
 void run_unreported_directory_time(Simulation& simulation) {
   TestBed test_bed(simulation, generate_cluster_options(simulation, 2), kNoWorkers);
   const InodeId directory_id = test_bed.create_directory_on_set(1).second;
@@ -64,7 +68,7 @@ void run_unreported_directory_time(Simulation& simulation) {
   simulation.run_for(1min);
   Client& reader = test_bed.connect_client("reader").client;
   const auto read_time = [&](InodeId inode_id) {
-    return expect_value(simulation.run_task(reader.get_attributes(inode_id)), "stat").modification_time;
+    return expect_value(simulation.run_task(fetch_status(reader, inode_id)), "stat").modification_time;
   };
   expect_true(read_time(directory_id) == read_time(file_id),
               "the modification time lacks a drained set's create");
@@ -80,9 +84,9 @@ void run_undecided_directory_time(Simulation& simulation) {
   Client& renamer = test_bed.connect_client("renamer", 5s).client;
   Client& reader = test_bed.connect_client("reader", 20s).client;
   const auto read_times = [&] {
-    return std::pair(expect_value(simulation.run_task(reader.get_attributes(source.directory_id)), "stat")
+    return std::pair(expect_value(simulation.run_task(fetch_status(reader, source.directory_id)), "stat")
                          .modification_time,
-                     expect_value(simulation.run_task(reader.get_attributes(file_id)), "stat").change_time);
+                     expect_value(simulation.run_task(fetch_status(reader, file_id)), "stat").change_time);
   };
   auto expected_times = read_times();
   {

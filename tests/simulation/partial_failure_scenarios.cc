@@ -48,7 +48,8 @@ void expect_duration_below(Simulation& simulation, Duration limit, std::string_v
 }
 
 std::int64_t fetch_modification_time(Simulation& simulation, Client& client, InodeId inode_id) {
-  return expect_value(simulation.run_task(client.get_attributes(inode_id)), "stat").modification_time;
+  const Attributes attributes = expect_value(simulation.run_task(client.get_attributes(inode_id)), "getattr");
+  return expect_value(simulation.run_task(client.complete_times(attributes)), "stat").modification_time;
 }
 
 // The leader of set 1 loses its links to the leader of set 2, or to all members of that set.

@@ -174,7 +174,7 @@ void run_lost_recall(Simulation& simulation) {
   users.test_bed.verify_convergence();
 }
 
-// Whether a wide directory was quiet or busy before, another client sees its new time within 1 s.
+// Whether a wide directory was quiet or busy before, another client sees its new time at once.
 void run_leased_wide_directory(Simulation& simulation) {
   TwoUsers users(simulation, 0);
   const InodeId inode_id = users.directory.inode_id;
@@ -183,13 +183,14 @@ void run_leased_wide_directory(Simulation& simulation) {
       users.run_task(users.user.get_attributes(inode_id));
       simulation.run_for(50ms);
     }
-    return users.run_task(users.user.get_attributes(inode_id)).modification_time;
+    const Attributes directory = users.run_task(users.user.get_attributes(inode_id));
+    return users.run_task(users.user.complete_times(directory)).modification_time;
   };
   for (int round = 0; round < 8; ++round) {
     const std::int64_t previous_time =
         poll_time(simulation.get_random().choose_value<Duration>({0s, 3s, 40s}));
     users.run_task(users.root.create({inode_id, std::to_string(round)}, {}));
-    expect_true(poll_time(1s) > previous_time, "a wide directory's time lagged by more than 1 s");
+    expect_true(poll_time(0s) > previous_time, "a wide directory's time lacks a change");
   }
   users.test_bed.verify_convergence();
 }

@@ -11,12 +11,12 @@ namespace {
 
 using Request = pb::SetRequest;
 
-// A directory with more frequent acquisitions becomes busy.
+// A directory with shorter leases is polled instead.
 constexpr Duration kAcquisitionInterval = 1s;
 
 std::optional<Duration> forbid_acquisitions(const SetPacket& packet) {
-  expect_true(!packet.is_request(Request::kLeaseShare), "a stat under a share lease caused {}",
-              packet.request.ShortDebugString());
+  expect_true(!packet.is_request(Request::kLeaseShare) && !packet.is_request(Request::kGetDirectoryTime),
+              "a stat under a share lease caused {}", packet.request.ShortDebugString());
   return 0s;
 }
 
@@ -25,11 +25,11 @@ void run_stat_beside_two_writers(Simulation& simulation) {
   ShareTestBed test_bed(simulation);
   // The home's clock is then behind the time that was read.
   for (int index = 0; index < 8; ++index) {
-    simulation.run_for(2 * kAcquisitionInterval);
     test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId));
     test_bed.expect_later_time(test_bed.reader);
     test_bed.run_call(test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
     test_bed.expect_later_time(test_bed.reader);
+    simulation.run_for(2 * kAcquisitionInterval);
   }
   test_bed.run_call(test_bed.create_entry(test_bed.writer, kLaggingSetId));
   int request_count = 0;
@@ -185,12 +185,81 @@ void run_share_leases_across_crashes(Simulation& simulation) {
     const bool is_writing = random.generate_bool();
     for (int index = 0; index < 24; ++index) {
       if (is_writing) test_bed.change_and_check(client, test_bed.choose_set());
-      test_bed.expect_same_time(client, 2);
+      test_bed.expect_same_time(random.generate_bool() ? client : test_bed.reader, 2);
     }
     cluster.start_all_nodes();
     simulation.run_for(random.generate_duration(3s, 6s));
     test_bed.expect_same_time(test_bed.reader);
   }
+}
+
+// The leases are too short, so the home polls, for many calls at once. It acquires one when the changes end.
+void run_stat_of_busy_directory(Simulation& simulation) {
+  constexpr int kCallCount = 300;
+  ShareTestBed test_bed(simulation);
+  int acquisition_count = 0;
+  int poll_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    if (packet.request.set_id() != kLaggingSetId) return 0s;
+    acquisition_count += static_cast<int>(packet.is_request(Request::kLeaseShare));
+    poll_count += static_cast<int>(packet.is_request(Request::kGetDirectoryTime));
+    return 0s;
+  });
+  for (int index = 0; index < 50; ++index) {
+    test_bed.run_call(test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
+    test_bed.expect_later_time(test_bed.reader);
+    const Attributes file = test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId));
+    test_bed.expect_later_time(test_bed.reader);
+    expect_true(test_bed.read_status(test_bed.reader).modification_time == file.modification_time,
+                "the modification time is not exact");
+  }
+  expect_true(acquisition_count <= 10, "100 changes caused {} acquisitions", acquisition_count);
+  Client& client = test_bed.reader.client;
+  const Attributes directory = test_bed.run_call(client.get_attributes(test_bed.directory_id));
+  poll_count = 0;
+  std::vector<std::shared_ptr<bool>> calls(kCallCount);
+  for (std::shared_ptr<bool>& call : calls)
+    call = ShareTestBed::start_call(test_bed.reader, client.complete_times(directory));
+  for (const std::shared_ptr<bool>& call : calls) test_bed.wait_for_call(call);
+  expect_true(poll_count <= kCallCount / 10, "{} concurrent calls caused {} polls", kCallCount, poll_count);
+  test_bed.acquire_read_lease(test_bed.reader);
+  test_bed.expect_same_time(test_bed.reader);
+}
+
+void run_set_time_of_wide_directory(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  // After short leases, a read of the attributes acquires none.
+  for (int index = 0; index < 6; ++index)
+    test_bed.change_and_check(index % 2 == 0 ? test_bed.writer : test_bed.other_writer, kLaggingSetId);
+  test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId));
+  test_bed.run_call(
+      test_bed.other_writer.client.set_attributes(test_bed.directory_id, {.modification_time = 1000}));
+  for (int index = 0; index < 20; ++index) {
+    const Location missing_name = test_bed.find_name_on_set(test_bed.directory_id, test_bed.choose_set());
+    expect_code(simulation.run_task(test_bed.writer.client.unlink(missing_name)), ErrorCode::kNotFound,
+                "unlink");
+    expect_true(test_bed.read_status(test_bed.reader).modification_time == 1000,
+                "an earlier change replaced the set time");
+  }
+  const Attributes file = test_bed.run_call(test_bed.create_entry(test_bed.other_writer, kLaggingSetId));
+  expect_true(test_bed.read_status(test_bed.reader).modification_time == file.modification_time,
+              "the set time replaced a later change");
+}
+
+// Only stat waits for an attached set that is down, and the outage does not change the times.
+void run_directory_times_in_outage(Simulation& simulation) {
+  ShareTestBed test_bed(simulation);
+  const Attributes file = test_bed.run_call(test_bed.create_entry(test_bed.writer, kLeadingSetId));
+  test_bed.isolate_set(kLeadingSetId);
+  Client& client = test_bed.reader.client;
+  const Attributes directory = test_bed.run_call(client.get_attributes(test_bed.directory_id));
+  const auto has_returned = ShareTestBed::start_call(test_bed.reader, client.complete_times(directory));
+  simulation.run_for(20s);
+  expect_true(!*has_returned, "a stat did not wait for the set that is down");
+  simulation.get_network().heal();
+  test_bed.wait_for_call(has_returned);
+  expect_true(test_bed.read_status(test_bed.reader).modification_time == file.modification_time,
+              "the modification time is not exact");
 }
 
 // Random changes, growth beyond the size of a copy, and failovers and moves of the home.
@@ -230,8 +299,9 @@ void run_listing_of_small_wide_directory(Simulation& simulation) {
     const std::vector<std::string> listed_names = check_listing();
     expect_true(check_listing() == listed_names || round_index == 20, "two listings differ in their order");
   }
-  simulation.run_for(5s);
+  simulation.run_for(1min);
   check_listing();
+  simulation.run_for(2 * kAcquisitionInterval);
   change_entry(1000);
   int request_count = 0;
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
@@ -245,6 +315,9 @@ void run_listing_of_small_wide_directory(Simulation& simulation) {
 
 const DirectedScenarios kScenarios{
     {"listing-of-small-wide-directory", run_listing_of_small_wide_directory},
+    {"stat-of-busy-directory", run_stat_of_busy_directory},
+    {"set-time-of-wide-directory", run_set_time_of_wide_directory},
+    {"directory-times-in-outage", run_directory_times_in_outage},
     {"stat-beside-two-writers", run_stat_beside_two_writers},
     {"change-after-share-lease", run_change_after_share_lease},
     {"attachment-before-takeover", run_attachment_before_takeover},

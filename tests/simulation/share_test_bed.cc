@@ -64,11 +64,6 @@ void ShareTestBed::expect_later_time(const ClientConnection& connection) {
   expect_true(time > std::exchange(last_time_, time), "the modification time lacks a change");
 }
 
-void ShareTestBed::expect_new_time(const ClientConnection& connection) {
-  const std::int64_t time = read_status(connection).modification_time;
-  expect_true(time != std::exchange(last_time_, time), "the modification time lacks a change");
-}
-
 void ShareTestBed::expect_same_time(const ClientConnection& connection, int call_count) {
   for (int index = 0; index < call_count; ++index) {
     if (index != 0) get_simulation().run_for(20ms);

@@ -23,7 +23,6 @@ class ShareTestBed : public TestBed {
   Attributes read_status(const ClientConnection& connection);
   // These compare with the last time that any connection has read with them.
   void expect_later_time(const ClientConnection& connection);
-  void expect_new_time(const ClientConnection& connection);  // The end of a busy state sets the time back.
   void expect_same_time(const ClientConnection& connection, int call_count = 1);
   void change_and_check(const ClientConnection& connection, SetId set_id);
   // Returns once `connection` needs no request for the times.

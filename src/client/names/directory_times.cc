@@ -7,12 +7,15 @@
 namespace shoal {
 namespace {
 
-// Programs compare times as microseconds, or as floating-point seconds.
-constexpr std::int64_t kMinStepNs = Duration(1us).count();
-// A time that is further ahead is that of a wrong clock, and must not persist.
-constexpr Duration kMaxLead = 2s;
+constexpr Duration kDirectCallPeriod = 100ms;
 
 }  // namespace
+
+void add_directory_change(const pb::Attributes& fetched, const pb::Decision& change, Attributes& attributes) {
+  if (change.timestamp() <= fetched.directory().modified_at()) return;
+  attributes.modification_time = get_file_time(change);
+  if (change.timestamp() > get_inode_version(fetched)) attributes.change_time = attributes.modification_time;
+}
 
 void DirectoryTimes::finish_change(InodeId directory_id, const pb::Decision* commit) {
   PendingChanges& pending = pending_changes_.at(directory_id);
@@ -28,11 +31,6 @@ void DirectoryTimes::finish_change(InodeId directory_id, const pb::Decision* com
 void DirectoryTimes::abandon_change(InodeId directory_id) {
   pending_changes_.at(directory_id).may_precede_last_change = true;
   if (listener) listener(directory_id);
-}
-
-bool DirectoryTimes::is_busy(InodeId directory_id) {
-  const Directory* directory = directories_.find(directory_id);
-  return directory != nullptr && directory->busy_time != 0;
 }
 
 std::optional<pb::Decision> DirectoryTimes::find_last_change(InodeId directory_id) {
@@ -51,38 +49,13 @@ bool DirectoryTimes::is_sufficient(const pb::Attributes& fetched,
   return last_change && fetched.directory().share_lease().writer_id() == session_id_;
 }
 
-void DirectoryTimes::report_times(const pb::Attributes& fetched,
-                                  const std::optional<pb::Decision>& last_change, std::int64_t known_time,
-                                  Attributes& attributes) {
-  std::int64_t& busy_time = directories_[fetched.inode_id()].busy_time;
-  const TimeSource source = get_time_source(fetched.directory(), router_.get_incarnation_id());
-  if (source == TimeSource::kClock) {
-    // Whatever the clocks' errors, each call finds a later time. So it misses no change.
-    const std::int64_t current_time = router_.estimate_server_time().count();
-    const std::int64_t next_time = is_enforced(SafetyRule::kKeepReportedTimes) ? busy_time + kMinStepNs : 0;
-    busy_time = current_time;
-    for (const std::int64_t min_time : {next_time, known_time, fetched.change_time()}) {
-      if (min_time - current_time < kMaxLead.count()) busy_time = std::max(busy_time, min_time);
-    }
-    attributes.modification_time = attributes.change_time = busy_time;
-    return;
-  }
-  busy_time = 0;
-  if (source != TimeSource::kSoleWriter || !last_change ||
-      last_change->timestamp() <= fetched.directory().modified_at())
-    return;
-  attributes.modification_time = get_file_time(*last_change);
-  if (last_change->timestamp() > get_inode_version(fetched))
-    attributes.change_time = attributes.modification_time;
+void DirectoryTimes::record_poll(InodeId directory_id, bool is_shared) {
+  directories_[directory_id].direct_call_deadline =
+      router_.get_loop().now() + (is_shared ? 0ms : kDirectCallPeriod);
 }
 
-bool DirectoryTimes::try_report_leased_times(const pb::Attributes& fetched, Attributes& attributes) {
-  const std::optional<pb::Decision> last_change = find_last_change(fetched.inode_id());
-  if (get_time_source(fetched.directory(), router_.get_incarnation_id()) == TimeSource::kClock ||
-      !is_sufficient(fetched, last_change))
-    return false;
-  report_times(fetched, last_change, /*known_time=*/0, attributes);
-  return true;
+bool DirectoryTimes::may_use_proxy(InodeId directory_id) {
+  return router_.get_loop().now() >= directories_[directory_id].direct_call_deadline;
 }
 
 }  // namespace shoal

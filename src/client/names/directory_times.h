@@ -1,4 +1,4 @@
-// The times of wide directories as one session reports them; see protocol/share_lease_rules.h.
+// What one session knows of the times of wide directories; see protocol/share_lease_rules.h.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -11,6 +11,9 @@
 
 namespace shoal {
 
+// Raises the times of `attributes`, which were imported from `fetched`, to those of `change`.
+void add_directory_change(const pb::Attributes& fetched, const pb::Decision& change, Attributes& attributes);
+
 class DirectoryTimes {
  public:
   DirectoryTimes(Router& router, std::uint64_t session_id) : router_(router), session_id_(session_id) {}
@@ -20,19 +23,16 @@ class DirectoryTimes {
   void finish_change(InodeId directory_id, const pb::Decision* commit);
   // Instead of finish_change, if the outcome is unknown.
   void abandon_change(InodeId directory_id);
-  // As of the last report_times.
-  bool is_busy(InodeId directory_id);
 
   // Returns this session's last change of the directory, or no value if that is unknown.
   std::optional<pb::Decision> find_last_change(InodeId directory_id);
   // True if `fetched`, with `last_change` from before it was read, gives the times.
   [[nodiscard]] bool is_sufficient(const pb::Attributes& fetched,
                                    const std::optional<pb::Decision>& last_change) const;
-  // Sets the times of `attributes`. `known_time` is the latest file time that the session has seen.
-  void report_times(const pb::Attributes& fetched, const std::optional<pb::Decision>& last_change,
-                    std::int64_t known_time, Attributes& attributes);
-  // As report_times under a lease on `fetched`, for a cache. Returns false if it must not keep the times.
-  bool try_report_leased_times(const pb::Attributes& fetched, Attributes& attributes);
+
+  // A home says whether it has enough requests for exact times to need proxies.
+  void record_poll(InodeId directory_id, bool is_shared);
+  bool may_use_proxy(InodeId directory_id);
 
   // Gets the id of a directory that this session has changed. A sole writer's lease continues.
   std::function<void(InodeId)> listener;
@@ -40,7 +40,7 @@ class DirectoryTimes {
  private:
   struct Directory {
     std::optional<pb::Decision> last_change;
-    std::int64_t busy_time = 0;  // The last one that was reported, or 0 if the directory was not busy then.
+    MonotonicTime direct_call_deadline = MonotonicTime::min();
   };
 
   struct PendingChanges {

@@ -21,25 +21,6 @@ Result<Attributes> import_permissions(Session& session, const pb::Outcome& outco
   return attributes;
 }
 
-// For a wide directory's attributes that need none of this session's changes.
-Attributes import_times(Session& session, const pb::Attributes& fetched) {
-  Attributes attributes = session.import_attributes(fetched);
-  attributes.has_exact_times = session.directory_times.is_sufficient(fetched, std::nullopt);
-  if (attributes.has_exact_times)
-    session.directory_times.report_times(fetched, std::nullopt, session.latest_file_time, attributes);
-  return attributes;
-}
-
-Task<Result<Attributes>> fetch_times(Session& session, InodeId directory_id,
-                                     pb::TimeRequirement requirement) {
-  pb::SetRequest request;
-  request.set_get_attributes(directory_id);
-  request.set_time_requirement(requirement);
-  const SetReply reply = co_await session.router.call_slot(get_slot(directory_id), std::move(request));
-  SHOAL_CO_TRY(reply.get_status());
-  co_return import_times(session, reply.response.outcome().attributes());
-}
-
 }  // namespace
 
 Task<Result<pb::Outcome>> fetch_entry(Session& session, const Location& location, LookupPurpose purpose) {
@@ -178,26 +159,30 @@ Task<Result<Attributes>> Client::get_attributes(InodeId inode_id) {
   LeaseRef lease;
   SHOAL_CO_ASSIGN(const pb::Attributes fetched,
                   co_await fetch_attributes(*session_, inode_id, false, &lease));
-  if (times.is_sufficient(fetched, last_change)) {
-    Attributes attributes = session_->import_attributes(fetched);
-    attributes.lease = std::move(lease);
-    if (attributes.is_wide) times.report_times(fetched, last_change, session_->latest_file_time, attributes);
-    co_return attributes;
-  }
-  if (fetched.directory().share_lease().writer_id() != 0)
-    co_return co_await fetch_times(*session_, inode_id, pb::TIME_REQUIREMENT_NO_WRITER);
-  co_return import_times(*session_, fetched);
+  Attributes attributes = session_->import_attributes(fetched);
+  attributes.lease = std::move(lease);
+  attributes.has_exact_times = times.is_sufficient(fetched, last_change);
+  if (last_change) add_directory_change(fetched, *last_change, attributes);
+  co_return attributes;
 }
 
 Task<Result<Attributes>> Client::complete_times(Attributes attributes) {
   if (attributes.has_exact_times) co_return std::move(attributes);
-  co_return co_await fetch_times(*session_, attributes.inode_id, pb::TIME_REQUIREMENT_KNOWN);
-}
-
-Task<> Client::wait_for_final_times(InodeId directory_id) {
-  // The caller's next request finds any error.
-  if (session_->directory_times.is_busy(directory_id))
-    static_cast<void>(co_await fetch_times(*session_, directory_id, pb::TIME_REQUIREMENT_FINAL));
+  const InodeId directory_id = attributes.inode_id;
+  const LeasedRead read{.inode_id = directory_id, .operation = pb::SetRequest::kGetExactTimes};
+  const bool uses_proxy = session_->directory_times.may_use_proxy(directory_id) &&
+                          session_->leases.history.is_probably_shared(
+                              {.inode_id = directory_id, .operation = pb::SetRequest::kGetAttributes});
+  Task<SetReply> call = uses_proxy
+                            ? session_->leases.read_shared(read)
+                            : session_->router.call_slot(get_slot(directory_id), make_owner_request(read));
+  const SetReply reply = co_await call;
+  SHOAL_CO_TRY(reply.get_status());
+  session_->directory_times.record_poll(directory_id, reply.response.is_shared());
+  const pb::Outcome& outcome = reply.response.outcome();
+  Attributes completed = session_->import_attributes(outcome.attributes());
+  add_directory_change(outcome.attributes(), outcome.decision(), completed);
+  co_return completed;
 }
 
 bool Client::has_leased_attributes(InodeId directory_id) {

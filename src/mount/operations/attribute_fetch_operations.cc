@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "mount/file_system.h"
+#include "mount/procfs/access_call.h"
 #include "mount/procfs/native_call.h"
 #include "mount/procfs/rename_call.h"
 
@@ -48,7 +49,12 @@ Task<std::optional<Attributes>> FileSystem::find_attributes_for_check(const Requ
   const Duration timeout = last->is_wide ? kWideCheckTimeout : kNarrowCheckTimeout;
   const std::optional<SystemCall> call =
       co_await find_native_call(loop_, kernel_, request.get_thread_id(), timeout);
-  if (!call || !call->only_checks_permissions()) co_return std::nullopt;
+  if (!call) co_return std::nullopt;
+  if (!call->only_checks_permissions()) {
+    if (!last->is_wide || !parse_stat_call(*call)) co_return std::nullopt;
+    const bool needs_times = co_await may_be_stat_target(request, last->inode_id);
+    if (needs_times) co_return std::nullopt;
+  }
   const Result<Attributes> current = co_await get_permissions(node_id);
   last = nodes_.find_attributes(node_id);
   if (!current || !last || PermissionBits::extract(*current) != PermissionBits::extract(*last) ||
@@ -117,7 +123,8 @@ Task<Result<Attributes>> FileSystem::fetch_attributes(Request& request, NodeId n
         const Attributes attributes,
         map_missing_node(node_id, co_await fetch_required_attributes(request, nodes_.get_inode_id(node_id))));
     const std::optional<Attributes> last = nodes_.find_attributes(node_id);
-    if (last && !attributes.is_wide && last->change_time != attributes.change_time)
+    if (attributes.is_wide ? !attributes.has_exact_times
+                           : last && last->change_time != attributes.change_time)
       directory_checks_.record_change(node_id, loop_.now());
     if (last && attributes.link_count == 0 && !nodes_.find_state(node_id)->is_retired) {
       const NodeId parent = nodes_.get_location(node_id).parent;

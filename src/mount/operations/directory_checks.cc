@@ -4,7 +4,8 @@ namespace shoal {
 
 bool DirectoryChecks::count_request(NodeId node_id, bool is_wide, MonotonicTime now) {
   Activity& activity = directories_[node_id];
-  if (!is_wide) return now < activity.busy_until;
+  if (now < activity.busy_until) return true;
+  if (!is_wide) return false;
   if (now >= activity.period_end) {
     activity.period_end = now + kPeriod;
     activity.request_count = 0;

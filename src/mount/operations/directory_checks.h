@@ -9,7 +9,8 @@ namespace shoal {
 
 class DirectoryChecks {
  public:
-  // For a narrow directory whose fetched attributes differ from the previous ones.
+  // For a narrow directory whose fetched attributes differ from the previous ones, or a wide one whose times
+  // were incomplete.
   void record_change(NodeId node_id, MonotonicTime now) { directories_[node_id].busy_until = now + kPeriod; }
   // Returns true if the times should be fetched only for a stat.
   bool count_request(NodeId node_id, bool is_wide, MonotonicTime now);
@@ -18,7 +19,7 @@ class DirectoryChecks {
   // For this long after a change, a narrow directory has no read lease.
   static constexpr Duration kPeriod = 1s;
   // From this many GETATTRs in a period on, they obtain a lease on a wide directory's times.
-  static constexpr std::uint32_t kFrequentRequestCount = 16;
+  static constexpr std::uint32_t kFrequentRequestCount = 32;
 
   struct Activity {
     MonotonicTime busy_until;

@@ -1,5 +1,3 @@
-#include <fcntl.h>
-
 #include "mount/file_system.h"
 
 namespace shoal {
@@ -11,9 +9,6 @@ Task<Status> FileSystem::open_directory(Request& request, NodeId node_id, int fl
   const Status status = co_await check_node_access(request.get_caller(), node_id, R_OK);
   // A removed directory can be opened, and has no entries.
   if (status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
-  // opendir and tar set this flag, unlike a program that only syncs the directory. tar then compares the
-  // times before and after its listing.
-  if ((flags & O_NONBLOCK) != 0) co_await client_.wait_for_final_times(inode_id);
   fuse_file_info info = {};
   info.fh = ++last_directory_handle_id_;
   if (request.send_reply(fuse_reply_open, &info)) {

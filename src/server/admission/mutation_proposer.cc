@@ -64,7 +64,6 @@ Task<> MutationProposer::propose(pb::SetRequest& request, std::vector<Bytes> pay
         admission_.member_backlog.add_entry(context_.log.get_commit_index(), reserved_bytes);
     }
     const ErrorCode code = get_error_code(response.outcome());
-    if (code == ErrorCode::kOk) admission_.attachments.record_change(request);
     if (code == ErrorCode::kFragmented) {
       status = co_await defragment_written_chunk(mutation);
     } else if (code != ErrorCode::kBlocked) {

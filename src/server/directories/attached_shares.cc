@@ -5,6 +5,15 @@
 
 namespace shoal {
 
+pb::Decision find_last_change(const std::vector<SetReply>& share_replies) {
+  pb::Decision last_change;
+  for (const SetReply& reply : share_replies) {
+    const pb::Decision& change = reply.response.outcome().decision();
+    if (change.timestamp() > last_change.timestamp()) last_change = change;
+  }
+  return last_change;
+}
+
 void AttachedShares::add_share(const pb::FetchDirectory& attachment) {
   if (!acquired_at_) return;
   set_ids_.insert(attachment.attaching_set_id());
@@ -31,8 +40,6 @@ Task<Result<AttachedShares::Changes>> AttachedShares::end_attachments(Router& ro
     SHOAL_CO_ASSIGN(changes.replies, co_await call_share_holders(router, request));
     changes.slots = kAllSlots;
   }
-  for (const SetReply& reply : changes.replies)
-    changes.last_change = std::max(changes.last_change, reply.response.outcome().decision().timestamp());
   co_return changes;
 }
 

@@ -7,6 +7,8 @@
 
 namespace shoal {
 
+pb::Decision find_last_change(const std::vector<SetReply>& share_replies);
+
 class AttachedShares {
  public:
   // Stands for every set that can hold a share.
@@ -20,7 +22,6 @@ class AttachedShares {
   [[nodiscard]] SlotSet get_slots() const { return acquired_at_ ? slots_ : kAllSlots; }
 
   struct Changes {
-    Timestamp last_change = 0;
     SlotSet slots;  // That the replies cover.
     std::vector<SetReply> replies;
   };

@@ -39,7 +39,6 @@ Task<Result<pb::Attachment>> AttachmentFetcher::call_home(InodeId directory_id, 
   if (reply.response.outcome().attributes().directory().spread() != pb::SPREAD_WIDE) {
     co_return ErrorCode::kInvalidArgument;
   }
-  reporter_.schedule_report(directory_id, reply.response);
   attachment.set_sole_writer_id(reply.response.sole_writer_id());
   attachment.set_project_id(reply.response.outcome().attributes().project_id());
   co_return attachment;

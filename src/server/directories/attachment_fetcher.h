@@ -7,7 +7,6 @@
 
 #include <vector>
 
-#include "server/directories/share_change_reporter.h"
 #include "server/service/leader_context.h"
 
 namespace shoal {
@@ -18,8 +17,6 @@ class AttachmentFetcher {
 
   // Fails with the home's error, and with kInvalidArgument if the directory is not wide.
   Task<Result<pb::Attachment>> fetch_attachment(InodeId directory_id, std::uint64_t session_id);
-  // For a mutation that has succeeded.
-  void record_change(const pb::SetRequest& request) { reporter_.record_change(request); }
 
  private:
   Task<Result<pb::Attachment>> call_home(InodeId directory_id, std::uint64_t session_id);
@@ -27,7 +24,6 @@ class AttachmentFetcher {
 
   LeaderContext& context_;
   absl::btree_map<InodeId, std::vector<Promise<Result<pb::Attachment>>>> waiters_;
-  ShareChangeReporter reporter_{context_};
   TaskScope tasks_;
 };
 

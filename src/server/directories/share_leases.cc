@@ -1,10 +1,7 @@
 #include "server/directories/share_leases.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/common/safety_rule.h"
 #include "protocol/inode_version.h"
-#include "protocol/lease_names.h"
 #include "routing/reachability.h"
 #include "state/namespace/inodes.h"
 #include "state/namespace/leases.h"
@@ -14,8 +11,6 @@ namespace {
 
 constexpr Duration kAcquisitionTimeout = 1500ms;
 constexpr Duration kMaxAttachmentDelay = 250ms;
-constexpr Duration kReportPollPeriod = 10ms;
-constexpr std::size_t kScanPageSize = 256;
 
 // Returns the timestamp of the modification time, given that of the shares' last change.
 Timestamp compute_final_time(const pb::Attributes& attributes, Timestamp last_change) {
@@ -36,17 +31,6 @@ struct ShareLeases::UpdateState {
   bool has_delayed_attachment = false;
 };
 
-ShareLeases::ShareLeases(LeaderContext& context, LeaseManager& leases)
-    : context_(context), leases_(leases), last_acquired_at_(context.state.get_identity().last_acquired_at()) {
-  tasks_.spawn(watch_inherited_directories());
-}
-
-void ShareLeases::handle_applied_command() {
-  const Timestamp acquired_at = context_.state.get_identity().last_acquired_at();
-  if (std::exchange(last_acquired_at_, acquired_at) != acquired_at)
-    tasks_.spawn(watch_inherited_directories());
-}
-
 pb::DirectoryState ShareLeases::get_directory_state(InodeId directory_id) {
   if (!context_.state.owns(get_slot(directory_id))) return {};
   const Result<std::optional<pb::Inode>> inode = find_inode(context_.state, directory_id);
@@ -57,35 +41,20 @@ TimeSource ShareLeases::get_source(InodeId directory_id) {
   return get_time_source(get_directory_state(directory_id), context_.state.get_incarnation().id());
 }
 
-bool ShareLeases::try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes,
-                                 const Read& read) {
-  // A recovery needs no times.
-  if (!request.has_get_attributes() || read.has_failed || context_.is_fenced()) return true;
-  switch (get_time_source(attributes.directory(), context_.state.get_incarnation().id())) {
-    case TimeSource::kInode:
-      return true;
-    case TimeSource::kSoleWriter:
-      return request.time_requirement() == pb::TIME_REQUIREMENT_NONE;
-    case TimeSource::kClock:
-      watch_busy_directory(attributes.inode_id());
-      // The state of a former leader can be of any age.
-      return directories_[attributes.inode_id()].activity.get_report_count() != 0 &&
-             (read.has_waited || request.time_requirement() != pb::TIME_REQUIREMENT_FINAL);
-    default:
-      return false;
-  }
+bool ShareLeases::should_acquire(const pb::Attributes& attributes) {
+  return get_time_source(attributes.directory(), context_.state.get_incarnation().id()) ==
+             TimeSource::kShares &&
+         !context_.is_fenced() &&
+         directories_[attributes.inode_id()].activity.may_acquire(context_.loop.now());
 }
 
-Task<Status> ShareLeases::update_for_read(const pb::SetRequest& request, InodeId directory_id, Read& read) {
-  if (get_source(directory_id) == TimeSource::kClock) {
-    // One report may be that of a change before the request.
-    co_await wait_for_reports(directory_id, request.time_requirement() == pb::TIME_REQUIREMENT_FINAL ? 2 : 1);
-    read.has_waited = true;
-    co_return {};
-  }
-  const Status status = co_await join_update(directory_id, determine_times(directory_id));
-  read.has_failed = !status;
-  co_return request.time_requirement() == pb::TIME_REQUIREMENT_KNOWN ? status : Status();
+Task<Status> ShareLeases::join_acquisition(InodeId directory_id) {
+  return join_update(directory_id, acquire_lease(directory_id));
+}
+
+void ShareLeases::record_poll(InodeId directory_id, Timestamp last_change) {
+  if (context_.estimate_age(last_change) >= ShareActivity::kMinLeaseDuration)
+    directories_[directory_id].activity.record_quiet_poll();
 }
 
 bool ShareLeases::try_attach(const pb::FetchDirectory& request, pb::SetResponse& response) {
@@ -103,9 +72,6 @@ bool ShareLeases::try_attach(const pb::FetchDirectory& request, pb::SetResponse&
     return false;
   directories_[directory_id].attached_shares.add_share(request);
   response.set_sole_writer_id(writer_id);
-  schedule_report(directory_id, response);
-  // The attachment may last for only one change.
-  if (source != TimeSource::kClock && response.has_report_delay_ms()) response.set_report_delay_ms(0);
   return true;
 }
 
@@ -114,20 +80,6 @@ Task<Status> ShareLeases::update_for_change(const pb::FetchDirectory& request) {
   const Status status = co_await join_update(
       request.directory_id(), release_lease(request.directory_id(), request.attaching_session_id()));
   co_return is_other_update ? Status() : status;
-}
-
-void ShareLeases::record_report(InodeId directory_id, pb::SetResponse& response) {
-  schedule_report(directory_id, response);
-  if (response.has_report_delay_ms()) directories_[directory_id].activity.record_report(context_.loop.now());
-}
-
-void ShareLeases::schedule_report(InodeId directory_id, pb::SetResponse& response) {
-  const TimeSource source = get_source(directory_id);
-  if (source == TimeSource::kClock) watch_busy_directory(directory_id);
-  ShareActivity& activity = directories_[directory_id].activity;
-  if (source == TimeSource::kClock ||
-      (source != TimeSource::kSoleWriter && activity.is_contended(context_.loop.now())))
-    response.set_report_delay_ms(activity.schedule_report(context_.loop.now()) / 1ms);
 }
 
 DirectoryCopy* ShareLeases::find_copy(InodeId directory_id) {
@@ -142,8 +94,7 @@ const DirectoryCopy* ShareLeases::find_current_copy(InodeId directory_id) {
 Task<> ShareLeases::update_copy(const pb::ListDirectoryCopy& request) {
   const InodeId directory_id = request.directory_id();
   if (get_directory_state(directory_id).spread() != pb::SPREAD_WIDE || context_.is_fenced() ||
-      get_source(directory_id) == TimeSource::kClock ||
-      !directories_[directory_id].activity.has_spare_acquisitions(context_.loop.now()))
+      !directories_[directory_id].activity.may_acquire(context_.loop.now()))
     co_return;
   if (request.is_small() || find_copy(directory_id) != nullptr)
     static_cast<void>(co_await join_update(directory_id, acquire_lease(directory_id, /*makes_copy=*/true)));
@@ -172,8 +123,7 @@ Task<Status> ShareLeases::hold_lease(InodeId directory_id, const pb::SetRequest&
     co_return {};
   }
   while (updates_.contains(directory_id) || get_source(directory_id) != TimeSource::kInode)
-    SHOAL_CO_TRY(co_await join_update(directory_id, acquire_lease(directory_id)));
-  directories_[directory_id].activity = {};
+    SHOAL_CO_TRY(co_await join_acquisition(directory_id));
   guard = start_update(directory_id);
   guard->delays_attachments = true;
   co_return {};
@@ -208,7 +158,7 @@ Task<Status> ShareLeases::join_update(InodeId directory_id, Task<Status> task) {
 
 Task<Status> ShareLeases::log_lease(InodeId directory_id, pb::ShareLease::State state,
                                     std::uint64_t writer_id, Timestamp modified_at) {
-  const Timestamp acquired_at = last_acquired_at_;
+  const Timestamp acquired_at = get_acquired_at();
   pb::SetCommand command;
   pb::SetShareLease& update = *command.mutable_set_share_lease();
   update.set_directory_id(directory_id);
@@ -224,16 +174,15 @@ Task<Status> ShareLeases::log_lease(InodeId directory_id, pb::ShareLease::State 
   if (is_enforced(SafetyRule::kRecallExactTimes))
     SHOAL_CO_TRY(co_await leases_.revoke(key, command, revocations));
   // Another owner of the home slot may have granted leases or allowed attachments.
-  if (last_acquired_at_ != acquired_at) co_return ErrorCode::kConflict;
+  if (get_acquired_at() != acquired_at) co_return ErrorCode::kConflict;
   co_return co_await context_.propose_for_slot(get_slot(directory_id), std::move(command));
 }
 
 Task<Status> ShareLeases::acquire_lease(InodeId directory_id, bool makes_copy) {
-  SHOAL_CO_TRY(co_await end_busy_state(directory_id));
   UpdateState& update = *updates_.at(directory_id);
   update.delays_attachments = is_enforced(SafetyRule::kDelayAttachments);
   const MonotonicTime start_time = context_.loop.now();
-  const Timestamp acquired_at = last_acquired_at_;
+  const Timestamp acquired_at = get_acquired_at();
   directories_[directory_id].attached_shares.check_home(acquired_at);
   AttachedShares shares = directories_[directory_id].attached_shares;
   // After a failure, the lease may have been logged without the copy's update.
@@ -256,25 +205,17 @@ Task<Status> ShareLeases::acquire_lease(InodeId directory_id, bool makes_copy) {
     return context_.loop.now() >= start_time + timeout || has_unreachable_owner(context_.router, slots);
   };
   const Status status = co_await run_unless_cancelled(context_.loop, is_too_slow, end_attachments());
-  directories_[directory_id].activity.record_acquisition(context_.loop.now(),
-                                                         context_.loop.now() - start_time);
+  if (!status) directories_[directory_id].activity.record_failure(context_.loop.now());
   SHOAL_CO_TRY(status);
-  if (last_acquired_at_ != acquired_at || !context_.state.owns(get_slot(directory_id)))
+  if (get_acquired_at() != acquired_at || !context_.state.owns(get_slot(directory_id)))
     co_return ErrorCode::kConflict;
   SHOAL_CO_ASSIGN(const pb::Inode inode, get_directory(context_.state, directory_id));
-  SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::HELD, /*writer_id=*/0,
-                                  compute_final_time(inode.attributes(), changes.last_change)));
+  SHOAL_CO_TRY(co_await log_lease(
+      directory_id, pb::ShareLease::HELD, /*writer_id=*/0,
+      compute_final_time(inode.attributes(), find_last_change(changes.replies).timestamp())));
+  directories_[directory_id].activity.record_acquisition(context_.loop.now());
   if (copy && copy->try_replace_entries(changes.slots, changes.replies))
     copies_[directory_id] = *std::move(copy);
-  co_return {};
-}
-
-Task<Status> ShareLeases::determine_times(InodeId directory_id) {
-  if (get_source(directory_id) == TimeSource::kSoleWriter ||
-      context_.loop.now() >= directories_[directory_id].activity.get_silence_time())
-    co_return co_await acquire_lease(directory_id);
-  SHOAL_CO_TRY(co_await log_lease(directory_id, pb::ShareLease::BUSY));
-  watch_busy_directory(directory_id);
   co_return {};
 }
 
@@ -282,10 +223,8 @@ Task<Status> ShareLeases::release_lease(InodeId directory_id, std::uint64_t sess
   if (get_source(directory_id) == TimeSource::kSoleWriter)
     co_return co_await recall_sole_writer(directory_id);
   Directory& directory = directories_[directory_id];
-  directory.attached_shares = AttachedShares(last_acquired_at_);
-  directory.activity.cancel_reports();
-  const bool is_sole_writer =
-      directory.activity.record_writer(session_id) && !directory.activity.is_contended(context_.loop.now());
+  directory.attached_shares = AttachedShares(get_acquired_at());
+  const bool is_sole_writer = directory.activity.record_release(session_id, context_.loop.now());
   co_return co_await log_lease(directory_id, is_sole_writer ? pb::ShareLease::HELD : pb::ShareLease::NONE,
                                is_sole_writer ? session_id : 0);
 }
@@ -298,51 +237,6 @@ Task<Status> ShareLeases::recall_sole_writer(InodeId directory_id) {
   const Status status = co_await acquire_lease(directory_id);
   if (status) co_return {};
   co_return co_await log_lease(directory_id, pb::ShareLease::RECALLED);
-}
-
-Task<Status> ShareLeases::end_busy_state(InodeId directory_id) {
-  if (get_source(directory_id) != TimeSource::kClock) co_return {};
-  co_return co_await log_lease(directory_id, pb::ShareLease::NONE);
-}
-
-Task<> ShareLeases::wait_for_reports(InodeId directory_id, std::uint64_t report_count) {
-  const auto count_reports = [&] { return directories_[directory_id].activity.get_report_count(); };
-  for (const std::uint64_t end_count = count_reports() + report_count;
-       count_reports() < end_count && get_source(directory_id) == TimeSource::kClock;)
-    co_await sleep_for(context_.loop, kReportPollPeriod);
-}
-
-void ShareLeases::watch_busy_directory(InodeId directory_id) {
-  if (watched_ids_.insert(directory_id).second) tasks_.spawn(wait_for_silence(directory_id));
-}
-
-Task<> ShareLeases::wait_for_silence(InodeId directory_id) {
-  const absl::Cleanup finish_watch = [&] { watched_ids_.erase(directory_id); };
-  MonotonicTime check_time = context_.loop.now() + ShareActivity::kSilenceTimeout;
-  while (get_source(directory_id) == TimeSource::kClock) {
-    // After a pause of this process, the reports that have arrived are read during the second half.
-    const Duration delay = check_time - context_.loop.now();
-    co_await sleep_for(context_.loop, delay / 2);
-    co_await sleep_for(context_.loop, delay / 2);
-    check_time = directories_[directory_id].activity.get_silence_time();
-    if (check_time > context_.loop.now()) continue;
-    static_cast<void>(co_await join_update(directory_id, end_busy_state(directory_id)));
-    check_time = context_.loop.now() + ShareActivity::kSilenceTimeout;
-  }
-}
-
-// The holders of read leases send no request that would start the watch.
-Task<> ShareLeases::watch_inherited_directories() {
-  if (!is_enforced(SafetyRule::kWatchInheritedBusyDirectories)) co_return;
-  std::vector<InodeId> directory_ids;
-  for (const auto& [key, mark] : context_.state.leases.get_marks()) {
-    if (const LeaseKey lease_key = to_lease_key(key); lease_key.name == kDirectoryAttributesName)
-      directory_ids.push_back(lease_key.inode_id);
-  }
-  for (std::size_t index = 0; index < directory_ids.size(); ++index) {
-    if (index % kScanPageSize == 0) co_await sleep_for(context_.loop, 1ms);
-    if (get_source(directory_ids[index]) == TimeSource::kClock) watch_busy_directory(directory_ids[index]);
-  }
 }
 
 }  // namespace shoal

@@ -4,19 +4,16 @@
 // - kInode: the home holds the lease on all shares. A set grants it by ending its attachment
 //   (state/namespace/wide_directories.h), and its next request to attach is the recall.
 // - kSoleWriter: that lease exempts one session. It follows two recalls in a row by that session.
-// - kShares: any set may attach. A read acquires the lease, from the attached sets alone.
-// - kClock: it replaces kShares if acquisitions are frequent and the sets report changes, and ends once they
-//   report none.
+// - kShares: any set may attach. A read acquires the lease, from the attached sets alone, unless the last
+//   leases were short. Exact times then need a poll (server/directories/directory_time_collector.h).
 //
 // Invariants:
 // - From the start of an acquisition to the end of its lease, only the sole writer gets an attachment.
 // - An attachment raises its set's clock to the home's, so a change after the lease advances the times.
-// - No time that a client has reported for kClock is stored, so the times under a lease are exact.
 #pragma once
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "protocol/share_lease_rules.h"
 #include "server/directories/attached_shares.h"
@@ -33,25 +30,17 @@ class ShareLeases {
   // No other update of its directory starts while it exists.
   using Update = std::shared_ptr<UpdateState>;
 
-  // The progress of one request.
-  struct Read {
-    bool has_failed = false;
-    bool has_waited = false;
-  };
+  ShareLeases(LeaderContext& context, LeaseManager& leases) : context_(context), leases_(leases) {}
 
-  ShareLeases(LeaderContext& context, LeaseManager& leases);
-
-  void handle_applied_command();
-
-  // Returns false if `request` needs times that `attributes` do not give. Call update_for_read and read
-  // again.
-  bool try_admit_read(const pb::SetRequest& request, const pb::Attributes& attributes, const Read& read);
-  Task<Status> update_for_read(const pb::SetRequest& request, InodeId directory_id, Read& read);
+  // True for a wide directory without a lease, if one would probably last.
+  bool should_acquire(const pb::Attributes& attributes);
+  // Waits for the update in progress, or else acquires the lease. Fails with kUnavailable.
+  Task<Status> join_acquisition(InodeId directory_id);
+  void record_poll(InodeId directory_id, Timestamp last_change);
 
   // Records the attachment, and describes it in `response`. Otherwise call update_for_change and try again.
   bool try_attach(const pb::FetchDirectory& request, pb::SetResponse& response);
   Task<Status> update_for_change(const pb::FetchDirectory& request);
-  void record_report(InodeId directory_id, pb::SetResponse& response);
 
   // The pointer is valid until the next call.
   const DirectoryCopy* find_current_copy(InodeId directory_id);
@@ -81,25 +70,16 @@ class ShareLeases {
                          Timestamp modified_at = 0);
   Task<Status> acquire_lease(InodeId directory_id, bool makes_copy = false);
   DirectoryCopy* find_copy(InodeId directory_id);
-  Task<Status> determine_times(InodeId directory_id);
   Task<Status> release_lease(InodeId directory_id, std::uint64_t session_id);
   Task<Status> recall_sole_writer(InodeId directory_id);
-  Task<Status> end_busy_state(InodeId directory_id);
 
-  void schedule_report(InodeId directory_id, pb::SetResponse& response);
-  // Returns once the busy directory has had `report_count` more reports, or is no longer busy.
-  Task<> wait_for_reports(InodeId directory_id, std::uint64_t report_count);
-  void watch_busy_directory(InodeId directory_id);
-  Task<> wait_for_silence(InodeId directory_id);
-  Task<> watch_inherited_directories();
+  [[nodiscard]] Timestamp get_acquired_at() const { return context_.state.get_identity().last_acquired_at(); }
 
   LeaderContext& context_;
   LeaseManager& leases_;
-  Timestamp last_acquired_at_;
   GenerationCache<InodeId, Directory> directories_{16384};
   GenerationCache<InodeId, DirectoryCopy> copies_{256};  // As of their last acquisitions.
   std::map<InodeId, UpdateState*> updates_;
-  std::set<InodeId> watched_ids_;
   TaskScope tasks_;
 };
 

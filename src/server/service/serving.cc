@@ -9,17 +9,18 @@ namespace {
 Task<Status> read_and_grant(SetLeader& leader, LeaderCall& call, bool may_wait_for_mark) {
   const pb::SetRequest& request = call.request;
   pb::SetResponse& response = call.reply.response;
-  for (ShareLeases::Read times_read;;) {
+  for (bool may_acquire = request.has_get_attributes();; may_acquire = false) {
     SHOAL_CO_TRY(co_await begin_read(leader, call));
     const Status status =
         find_operation(request)->read(request, {leader.context.state, leader.context.moves, response});
     // A missing name can be leased.
     if (!request.has_lookup() || status.code() != ErrorCode::kNotFound) SHOAL_CO_TRY(status);
     if (!status) set_status(*response.mutable_outcome(), status);
-    if (leader.share_leases.try_admit_read(request, response.outcome().attributes(), times_read)) break;
+    if (!may_acquire || !leader.share_leases.should_acquire(response.outcome().attributes())) break;
     const InodeId directory_id = response.outcome().attributes().inode_id();
     response.Clear();
-    SHOAL_CO_TRY(co_await leader.share_leases.update_for_read(request, directory_id, times_read));
+    // After a failure the times are incomplete, which their lease shows.
+    static_cast<void>(co_await leader.share_leases.join_acquisition(directory_id));
   }
   leader.file_uses.record_reply(call.connection_id, request, response);
   if (request.watches_moves() && response.outcome().attributes().has_directory())

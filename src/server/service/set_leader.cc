@@ -57,7 +57,6 @@ void SetLeader::handle_applied_command() {
   watches.handle_applied_command();
   file_watches.handle_applied_command();
   if (clients.try_handle_recovery()) write_leases.revoke_all_leases();
-  share_leases.handle_applied_command();
   project_reporter.handle_applied_command();
   widener.start_pending_widenings();
   directory_times.start_pending_report();

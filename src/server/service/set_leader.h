@@ -7,6 +7,7 @@
 #include "server/admission/space_gate.h"
 #include "server/data/append_batcher.h"
 #include "server/data/append_turns.h"
+#include "server/directories/directory_time_collector.h"
 #include "server/directories/directory_time_reporter.h"
 #include "server/directories/directory_widener.h"
 #include "server/directories/move_announcer.h"
@@ -101,6 +102,7 @@ class SetLeader {
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
   ShareLeases share_leases{context, leases};
+  DirectoryTimeCollector directory_time_collector{context, gate, share_leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
   LockHolderPoller lock_holders;

@@ -8,6 +8,11 @@ import signal
 from harness import Cluster, make_directory_on_set, publish_files, require, require_within, run_test
 
 
+def count_share_requests(cluster):
+    counts = cluster.get_counters()["request_counts"]
+    return counts.get("get_directory_time", 0) + counts.get("lease_share", 0)
+
+
 def list_violations():
     cluster = Cluster(request_timeout="60s")
     cluster.start_store()
@@ -21,10 +26,10 @@ def list_violations():
     require_within(lambda: os.stat(path).st_nlink == 1, 60, "the directory is wide")
 
     def has_share_lease():
-        initial_count = cluster.get_counters()["request_counts"].get("lease_share", 0)
+        initial_count = count_share_requests(cluster)
         for _ in range(10):
             os.stat(path)
-        return cluster.get_counters()["request_counts"].get("lease_share", 0) == initial_count
+        return count_share_requests(cluster) == initial_count
 
     require_within(has_share_lease, 60, "a share lease")
     survivor, *lost_members = [cluster[name] for name in cluster.list_members(2)]

@@ -9,6 +9,11 @@ import os
 from harness import LocalCluster, log, publish_files, require_within, run_test, wait_until, write_file
 
 
+def count_share_requests(cluster):
+    counts = cluster.get_counters()["request_counts"]
+    return counts.get("get_directory_time", 0) + counts.get("lease_share", 0)
+
+
 def list_violations():
     cluster = LocalCluster(6, mount_options="allow_other")
     client = cluster.connect_client(raises_errors=True)
@@ -27,20 +32,16 @@ def list_violations():
         os.rename(name + ".tmp", name)
 
     def count_polls(call):
-        initial_count = cluster.get_counters()["request_counts"].get("lease_share", 0)
+        initial_count = count_share_requests(cluster)
         for _ in range(50):
             call()
-        count = cluster.get_counters()["request_counts"].get("lease_share", 0) - initial_count
+        count = count_share_requests(cluster) - initial_count
         log(f"50 calls of {call.__name__} polled {count} shares")
         return count
 
-    def has_constant_time():
-        """False for a busy directory, which needs no poll either."""
-        return os.stat(path).st_mtime_ns == os.stat(path).st_mtime_ns
-
     violations = []
     for call in (stat_file, publish_file):
-        if not wait_until(lambda: count_polls(call) == 0 and has_constant_time(), 30, 0.5):
+        if not wait_until(lambda: count_polls(call) == 0, 30, 0.5):
             violations.append(f"{call.__name__} keeps asking every set")
         previous_time = os.stat(path).st_mtime_ns
         client.mkdir(f"/wide/{call.__name__}", 0o755)

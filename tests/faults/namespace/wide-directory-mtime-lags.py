@@ -1,5 +1,5 @@
 """One client creates files in a wide directory, and a mount must show each create in the directory's mtime, however
-stat reaches the directory. Then a set stops: stat must wait for that set's last create, and other calls must not.
+stat reaches the directory. Then a set that has changed it stops: its stat must wait, and paths through it must not.
 With --control the directory is narrow, and no set stops.
 """
 # Properties: seconds=20 timeout=170
@@ -9,17 +9,16 @@ import subprocess
 from harness import IS_CONTROL, TEST_DIRECTORY, BridgedCluster, make_directory_on_set, require_within, run_test
 
 
-def list_outage_violations(cluster, writer, directory, path):
+def list_outage_violations(cluster, directory, path):
     names = [f"file{index}" for index in range(40)]
     first, second, *_ = (
         name
         for name in names
         if all(cluster.locate_path(f"{directory}/{name}")[part]["set_id"] == 1 for part in ("entry", "inode"))
     )
-    remote_name = next(name for name in names if cluster.locate_path(f"{directory}/{name}")["entry"]["set_id"] == 2)
+    third = next(name for name in names if cluster.locate_path(f"{directory}/{name}")["entry"]["set_id"] == 2)
     os.unlink(f"{path}/{second}")
-    writer.unlink(f"{directory}/{remote_name}")
-    writer.publish_file(f"{directory}/{remote_name}")
+    cluster.connect_client(raises_errors=True).unlink(f"{directory}/{third}")
     cluster.stop_nodes(*cluster.list_members(2))
     violations = []
     commands = f"stat {path}/{first}", f"cd {path} && stat {first}", f"! stat {path}/{second}", f"touch {path}/{second}"
@@ -45,17 +44,12 @@ def list_violations():
     descriptor = os.open(path, os.O_RDONLY)
     targets = [path + suffix for suffix in ("", "/", "/.", "/child/..", "/link")]
     violations = set()
-    previous_time = 0
     for index, target in enumerate(4 * [*targets, f"{TEST_DIRECTORY}/link", descriptor]):
         writer.mkdir(f"{directory}/new{index}", 0o755)
-        actual_time, create_time = os.stat(target).st_mtime_ns, writer.get_times(f"{directory}/new{index}")[0]
-        # Frequent changes and reads make the directory busy, and its times then run ahead.
-        if actual_time < max(create_time, previous_time + 1) or (IS_CONTROL and actual_time != create_time):
-            violations.add(f"the mtime of {target} lacks the last create")
-        previous_time = actual_time
+        if os.stat(target).st_mtime_ns != writer.get_times(f"{directory}/new{index}")[0]:
+            violations.add(f"the mtime of {target} is not that of the last create")
     os.close(descriptor)
-    require_within(lambda: os.stat(path).st_mtime_ns == create_time, 30, "the mtime is that of the last create")
-    return sorted(violations) + ([] if IS_CONTROL else list_outage_violations(cluster, writer, directory, path))
+    return sorted(violations) + ([] if IS_CONTROL else list_outage_violations(cluster, directory, path))
 
 
 run_test(list_violations)
