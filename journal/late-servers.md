@@ -81,7 +81,13 @@ Opening a file on that mount still timed out, because its watch expired before t
 | A probe without data | Queues that favour small packets let it overtake the requests |
 | A whole second connection, and the first answer wins | It is the handshake that must be avoided |
 
-**Costs.** Reads that wait for admission at a follower that is then paused move to the leader after 22 s instead of 3 to 11. A host name's dead address costs 5 s instead of 1. A new mount's first layout request still needs a round trip under 1 s.
+**What failed.** A read that waits for admission has no timeout, and only the closing of its connection ended it. At a silent follower, which no long poll watches, that took 22 s.
+Such reads now keep the keepalives of release 0.5.0, and time out 2 s after an unanswered one. The connection stays, and so do queued writes.
+In `stress/silent-follower-stalls-queued-reads` they end after 3.4 s, and after 3.3 s in release 0.5.0 (M).
+
+**Costs** (M, four mounts, on a busy machine). After partitions that flapped during handshakes, mounts resumed within 2.0 to 6.5 s instead of 0.8 to 3.4.
+If a mount also cannot reach the follower that it polls, a silent leader stalls it for up to 1.6 s instead of 0.4.
+By reasoning, a host name's dead address costs 5 s instead of 1. A new mount's first layout request still needs a round trip under 1 s.
 
 ## One connection for each mount
 

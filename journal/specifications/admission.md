@@ -77,7 +77,7 @@ The client then resumes its own renewals.
 | One client is paused or cut off | Beside its window, it holds at most half of the remaining budget, plus one transfer |
 | Many clients are paused or cut off | The server closes the connections that hold budget after 2 s of silence, if others wait. Those that only wait fail their poll, and keep their position until they answer |
 | The leader fails or is paused | A waiting client has a long poll at one follower, which answers as soon as the leader changes |
-| A member is paused while reads wait in its queue | Their connections fail after 22 s, and the leader serves them |
+| A member falls silent while reads wait in its queue | They time out 2 s after an unanswered keepalive, which is after 3 to 11 s, and the leader serves them. The connection stays |
 | No reply is admitted for 4 s, as with a stalled disk | Waiting reads are refused, and their clients try again or ask the leader |
 | Writes hold budget while they wait for a silent lease holder | After 0.5 s they are refused if other transfers wait. Their clients repeat them |
 

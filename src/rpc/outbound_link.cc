@@ -52,7 +52,8 @@ void OutboundLink::start_call(Channel channel, Service service, Message request,
   }
   is_client_of_set_ |= service == Service::kSet && is_client();
   is_bulk_ = (is_bulk_ && !calls_.empty()) || channel == Channel::kBulk || channel == Channel::kStream;
-  const std::uint64_t call_id = calls_.add_call(timeout, reply, request.accepts_late_reply);
+  const std::uint64_t call_id =
+      calls_.add_call(timeout, reply, request.accepts_late_reply, !request.payloads.empty());
   if (channel_ == Channel::kDefault && channel == Channel::kHeartbeat)
     backlog_.add_renewal(call_id, std::move(reply));
   if (request.is_probe) last_probe_call_id_ = call_id;
@@ -298,6 +299,7 @@ void OutboundLink::check_liveness() {
   ++liveness_.check_count;
   if (std::exchange(liveness_.has_received, false)) {
     liveness_.silent_check_count = liveness_.unacknowledged_check_count = 0;
+    liveness_.queued_read_check_count = 0;
     liveness_.next_probe_check_count =
         liveness_.check_count + std::min(liveness_.check_count, kMaxChecksPerProbe);
     // Shows the server that a slow reply, which holds its budget, is still being read.
@@ -322,6 +324,7 @@ bool OutboundLink::check_delayed_peer() {
   // The transport answers this even if the handlers are slow.
   if (++liveness_.silent_check_count == options.get_max_silence() / options.keepalive_interval / 2)
     connection_->send_frame({.kind = FrameKind::kKeepalive});
+  check_queued_reads();
   // If the peer's host acknowledges, the path works, and a new connection would reach the same slow process.
   if (connection_->is_acknowledged()) {
     liveness_.unacknowledged_check_count = 0;
@@ -333,6 +336,13 @@ bool OutboundLink::check_delayed_peer() {
                                     options.get_max_silence(), [this] { fail_silent_connection(); });
   }
   return true;
+}
+
+void OutboundLink::check_queued_reads() {
+  if (liveness_.check_count < liveness_.next_probe_check_count || !calls_.has_queued_reads()) return;
+  const Duration silence = liveness_.queued_read_check_count++ * context_.options.keepalive_interval;
+  if (silence == 0s) connection_->send_frame({.kind = FrameKind::kKeepalive});
+  if (silence >= context_.options.silence_timeout) calls_.expire_queued_reads();
 }
 
 Duration OutboundLink::get_silence() const {

@@ -72,6 +72,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
   // Both follow a check without input. They return false if the connection has been silent for too long.
   bool check_prompt_peer();
   bool check_delayed_peer();
+  // Nothing else watches a follower, and the leader can serve its reads. The connection stays.
+  void check_queued_reads();
   [[nodiscard]] Duration get_silence() const;
   void fail_silent_connection();
   void schedule_idle_check();
@@ -113,7 +115,8 @@ class OutboundLink final : private ConnectionObserver, private AdmissionClientOw
     int silent_check_count = 0;
     int unacknowledged_check_count = 0;  // The last of them, with unacknowledged bytes.
     int check_count = 0;
-    int next_probe_check_count = 0;  // Applies unless an answer is owed.
+    int next_probe_check_count = 0;   // Applies unless an answer is owed.
+    int queued_read_check_count = 0;  // Since the unanswered keepalive of check_queued_reads.
   } liveness_;
   Timer liveness_timer_;
   std::unique_ptr<PathProbe> path_probe_;  // Only while the connection is silent.

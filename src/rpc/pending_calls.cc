@@ -12,9 +12,10 @@ constexpr Duration kTimeoutSlack = 20ms;
 }  // namespace
 
 std::uint64_t PendingCalls::add_call(Duration timeout, Promise<Result<Message>> reply,
-                                     bool accepts_late_reply) {
+                                     bool accepts_late_reply, bool has_payloads) {
   const MonotonicTime current_time = loop_.now();
-  calls_.emplace(++last_call_id_, Call{current_time, timeout, std::move(reply), accepts_late_reply});
+  calls_.emplace(++last_call_id_,
+                 Call{current_time, timeout, std::move(reply), accepts_late_reply, has_payloads});
   schedule_scan(compute_deadline(current_time, timeout), current_time);
   return last_call_id_;
 }
@@ -28,6 +29,19 @@ void PendingCalls::complete_call(std::uint64_t call_id, Result<Message> result) 
 
 bool PendingCalls::accepts_late_replies() const {
   return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.accepts_late_reply; });
+}
+
+bool PendingCalls::has_queued_reads() const {
+  return std::ranges::any_of(calls_, [](const auto& entry) { return entry.second.is_queued_read(); });
+}
+
+void PendingCalls::expire_queued_reads() {
+  for (const auto& [call_id, call] : calls_) {
+    if (call.is_queued_read())
+      call.reply.set_value(
+          make_error(ErrorCode::kTimeout, "{}: no answer while the call waited for admission", address_));
+  }
+  remove_expired_calls();
 }
 
 bool PendingCalls::suspend_timeout(std::uint64_t call_id) {

@@ -18,7 +18,8 @@ class PendingCalls {
       : loop_(loop), address_(address), on_expiry_(std::move(on_expiry)), timer_(loop) {}
 
   // Returns the call id, which is never reused.
-  std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply, bool accepts_late_reply = false);
+  std::uint64_t add_call(Duration timeout, Promise<Result<Message>> reply, bool accepts_late_reply = false,
+                         bool has_payloads = false);
   // Has no effect if the call has timed out.
   void complete_call(std::uint64_t call_id, Result<Message> result);
   void fail_all_calls(const Error& error);
@@ -35,6 +36,10 @@ class PendingCalls {
   [[nodiscard]] bool has_calls_other_than(std::uint64_t call_id) const {
     return calls_.size() > calls_.count(call_id);
   }
+  // A queued read has a suspended timeout, no payloads and no Message::accepts_late_reply.
+  [[nodiscard]] bool has_queued_reads() const;
+  void expire_queued_reads();
+
   // True if any call has Message::accepts_late_reply.
   [[nodiscard]] bool accepts_late_replies() const;
 
@@ -44,7 +49,12 @@ class PendingCalls {
     Duration timeout;
     Promise<Result<Message>> reply;
     bool accepts_late_reply = false;
+    bool has_payloads = false;
     bool is_timeout_suspended = false;
+
+    [[nodiscard]] bool is_queued_read() const {
+      return is_timeout_suspended && !accepts_late_reply && !has_payloads;
+    }
   };
 
   [[nodiscard]] MonotonicTime get_deadline(const Call& call, MonotonicTime current_time) const;

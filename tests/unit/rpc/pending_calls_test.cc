@@ -34,6 +34,21 @@ TEST_F(PendingCallsTest, TimeoutCountsFromTheLastProgress) {
   EXPECT_TRUE(reply_.has_value());
 }
 
+TEST_F(PendingCallsTest, OnlySuspendedCallsWithoutPayloadsOrLateRepliesExpireAsQueuedReads) {
+  const Promise<Result<Message>> other_reply(loop_);
+  calls_.add_call(1min, other_reply);
+  calls_.suspend_timeout(calls_.add_call(1min, other_reply, /*accepts_late_reply=*/true));
+  calls_.suspend_timeout(
+      calls_.add_call(1min, other_reply, /*accepts_late_reply=*/false, /*has_payloads=*/true));
+  EXPECT_FALSE(calls_.has_queued_reads());
+  calls_.suspend_timeout(calls_.add_call(1min, reply_));
+  EXPECT_TRUE(calls_.has_queued_reads());
+  calls_.expire_queued_reads();
+  EXPECT_TRUE(reply_.has_value());
+  EXPECT_FALSE(other_reply.has_value());
+  EXPECT_FALSE(calls_.has_queued_reads());
+}
+
 TEST_F(PendingCallsTest, ProgressExtendsATimeoutByAtMostOneMinute) {
   calls_.add_call(500ms, reply_);
   record_progress_for(59s);
