@@ -11,8 +11,9 @@ import os
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
-from harness import IS_CONTROL, Cluster, log, require_timing, run_test, signal_processes, write_file
+from harness import IS_CONTROL, Cluster, log, require, require_timing, run_test, signal_processes, write_file
 
 MAX_EXIT_SECONDS = 45
 
@@ -28,9 +29,12 @@ def check_promise():
     descriptor = os.open(mount.path + "/input", os.O_RDONLY | os.O_DIRECT)
     signal_processes(follower_ids, signal.SIGSTOP)
     start_time = time.monotonic()
-    os.read(descriptor, 7)
+    # A read that has missed the lease waits for request_timeout.
+    reader = ThreadPoolExecutor().submit(os.read, descriptor, 7)
+    require_timing(wait([reader], 1).done, "the leader's read lease ended before the read")
+    require(reader.result() == b"content", "the read returned other content")
     os.close(descriptor)
-    require_timing(time.monotonic() - start_time < 1, "the leader's read lease ended before the read")
+    require_timing(time.monotonic() - start_time < 1, "the leader's read lease ended before the close")
     mount.process.terminate()
     try:
         log(f"the mount exited with {mount.process.wait(MAX_EXIT_SECONDS)} after {time.monotonic() - start_time:.1f} s")
