@@ -32,7 +32,7 @@ ssize_t write_file(shoal_file* file, const void* content, size_t length, off_t o
       const std::string_view buffer(static_cast<const char*>(content), length);
       const MonotonicTime start_time = volume.get_client().get_router().get_loop().now();
       // The call is buffered whole or not at all, so that the file holds a prefix of whole calls.
-      if (uses_write_behind(file->flags) && length != 0 && length <= WriteBudget::kMaxLimit) {
+      if (uses_write_behind(file->flags) && length != 0 && length <= WriteBudget::kMaxWriteLength) {
         SHOAL_CO_ASSIGN(const std::optional<std::uint64_t> buffered_offset,
                         co_await file->file->try_buffer_write(offset, Bytes(std::string(buffer))));
         if (buffered_offset) co_return length;

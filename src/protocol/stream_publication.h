@@ -7,7 +7,8 @@
 
 namespace shoal {
 
-// Such a publication reserves the chunks of this many bytes after its end. It is part of the log format.
+// Such a publication reserves the chunks of reserved_length bytes after its end, and of at least this many.
+// It is part of the log format.
 constexpr std::uint64_t kStreamReservationSize = 16 * kMiB;
 
 // In command versions 1 and 2, other writes had these fields too.

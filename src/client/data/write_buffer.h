@@ -35,6 +35,7 @@ class WriteBuffer {
   [[nodiscard]] bool empty() const { return begin_.write_count == end_.write_count; }
   [[nodiscard]] const WriteBoundary& get_begin() const { return begin_; }
   [[nodiscard]] const WriteBoundary& get_end() const { return end_; }
+  [[nodiscard]] std::uint64_t get_charged_bytes() const { return end_.charged_bytes - begin_.charged_bytes; }
   // They start at get_begin, and are followed by the unsealed content.
   [[nodiscard]] const std::deque<Segment>& get_segments() const { return segments_; }
 
