@@ -32,12 +32,11 @@ Task<> WriteQueue::run_tail(std::shared_ptr<WriteQueue> self) {
         co_await self->save_overwrites();
       }
       if (!self->has_writes()) self->unleased_access_.reset();
-    } else if (tail.direct_write_count != 0) {
+    } else if (tail.direct_write_count != 0 ||
+               (!tail.is_close_requested && self->waiting_write_count_ != 0)) {
       co_await self->work_added_.wait();
     } else if (tail.state != Tail::State::kOpen && tail.state != Tail::State::kUnknown) {
       break;
-    } else if (!tail.is_close_requested && self->waiting_write_count_ != 0) {
-      co_await self->work_added_.wait();
     } else if (!tail.is_close_requested && idle_delay > 0s) {
       co_await self->work_added_.wait_for(idle_delay);
     } else {
