@@ -1,5 +1,7 @@
 # Write-behind
 
+[The open tail](open-tail.md) has replaced the lease check of a save, and the rules for a loss.
+
 Each write waited for up to three commits, so `dd bs=8k` of 122 MB took 42 s. The first buffering design was deleted (`bug-buffered-writes.md`):
 it published runs out of order, had no bound, and `syncfs` could succeed on a dead mount. SYNCFS (`fuseblk.md`) ends the last.
 

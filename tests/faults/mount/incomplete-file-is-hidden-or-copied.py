@@ -12,6 +12,7 @@ import time
 
 from harness import (SHOAL, Cluster, become_user, get_call_result, log, read_file, require_timing, run_command,
                      run_test)
+from harness.backup import BACKUP_DIRECTORY, run_backup
 from harness.buffering import find_readable_size, open_tail
 from harness.processes import USER_ID
 
@@ -58,9 +59,11 @@ def check_promise():
         "cp": run_command(SHOAL, "cp", path, copy_path, check=False).returncode and not os.path.exists(copy_path),
         "snapshot of a live writer": read_file(alive_root + "/output").startswith(b"first\n"),
         "snapshot of a dead writer": find_readable_size(dead_root + "/output") is None,
+        "backup": run_backup(cluster, "/project") != 0 and not os.path.exists(BACKUP_DIRECTORY + "/latest"),
         "another user": accept_as_user(path) == "EPERM" and find_readable_size(path) is None,
         "owner": not os.chown(path, USER_ID, -1) and accept_as_user(path) == "success" and len(read_file(path)) == size,
         "second acceptance": accept_as_user(path) == "ENODATA",
+        "backup afterwards": run_backup(cluster, "/project") == 0,
         "find afterwards": not list_incomplete_files(reader.path),
     }
     log(results)
