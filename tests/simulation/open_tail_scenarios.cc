@@ -151,67 +151,7 @@ void run_tails_under_faults(Simulation& simulation) {
   expect_complete(test_bed);
 }
 
-void overwrite_random_ranges(TailTestBed& test_bed, int count) {
-  EventLoop& loop = test_bed.writer.client.get_router().get_loop();
-  for (int index = 0; index < count; ++index) {
-    const std::size_t offset = loop.generate_random() % test_bed.expected.size();
-    const std::size_t length = std::min(test_bed.generate_length(), test_bed.expected.size() - offset);
-    const std::string content(length, static_cast<char>('A' + loop.generate_random() % 26));
-    test_bed.run_call(test_bed.file->write(offset, Bytes(std::string(content))));
-    test_bed.expected.replace(offset, length, content);
-  }
-}
-
-void run_buffered_overwrites(Simulation& simulation) {
-  TailTestBed test_bed(simulation, 2);
-  test_bed.file->record_empty_file();
-  auto& random = simulation.get_random();
-  for (int round = 0; round < 6; ++round) {
-    for (int step = 0; step < 3; ++step) {
-      test_bed.write_random_records(1);
-      overwrite_random_ranges(test_bed, 10);
-    }
-    if (round == 2) move_file_authority(test_bed, test_bed.inode_id);
-    if (round == 4) {
-      simulation.get_network().isolate("writer");
-      simulation.run_for(random.generate_duration(0s, 2 * TailTestBed::kWriterTimeout));
-      simulation.get_network().heal();
-      test_bed.run_call(test_bed.file->sync_writes());
-    }
-    Client& reader = random.generate_bool() ? test_bed.get_client() : test_bed.writer.client;
-    expect_true(test_bed.read_content(reader) == test_bed.expected, "a read missed a buffered overwrite");
-  }
-}
-
-// By the seed, another client overwrites the same byte, or truncates the file beyond it.
-void run_overwrite_beside_change(Simulation& simulation) {
-  TailTestBed test_bed(simulation, 2);
-  test_bed.file->record_empty_file();
-  if (simulation.get_random().generate_bool()) test_bed.write_record(2 * kChunkSize);
-  test_bed.buffer_record();
-  const std::uint64_t offset = test_bed.expected.size() - 2;
-  for (const char* content : {"1", "2"}) test_bed.run_call(test_bed.file->write(offset, Bytes(content)));
-  expect_true(test_bed.has_buffered_writes(), "the second overwrite was not buffered");
-  simulation.get_network().isolate("writer");
-  Client& client = test_bed.get_client();
-  const bool truncates = simulation.get_random().generate_bool();
-  if (truncates) {
-    test_bed.run_call(client.set_attributes(test_bed.inode_id, {.size = offset + 1}));
-  } else {
-    test_bed.run_call(client.open_file(test_bed.inode_id)->write(offset, Bytes("3")));
-  }
-  simulation.get_network().heal();
-  expect_true(!simulation.run_task(test_bed.file->sync_writes()), "an overwrite followed a later change");
-  test_bed.expect_incomplete(client);
-  test_bed.expect_incomplete(test_bed.writer.client);
-  test_bed.run_call(client.accept_incomplete_file(test_bed.inode_id, /*checked_uid=*/0));
-  expect_true(test_bed.read_content(client)[offset] == (truncates ? '1' : '3'),
-              "a lost overwrite took effect");
-}
-
-const DirectedScenarios kScenarios{{"buffered-overwrites", run_buffered_overwrites},
-                                   {"overwrite-beside-change", run_overwrite_beside_change},
-                                   {"write-lease-recall", run_write_lease_recall},
+const DirectedScenarios kScenarios{{"write-lease-recall", run_write_lease_recall},
                                    {"burst-beside-watcher", run_burst_beside_watcher},
                                    {"abandoned-tail", run_abandoned_tail},
                                    {"tail-beside-append", run_tail_beside_append},

@@ -18,8 +18,7 @@ Error make_incomplete_error(InodeId inode_id) {
 bool IncompleteFiles::record_attributes(const pb::Attributes& attributes) {
   const pb::OpenTail& tail = attributes.open_tail();
   if (!attributes.has_open_tail() || !is_enforced(SafetyRule::kRefuseIncompleteFile) ||
-      (tail.session_id() == session_id_ && tail.sequence() != 0 &&
-       !lost_sequences_.contains(tail.sequence())))
+      (tail.session_id() == session_id_ && !lost_sequences_.contains(tail.sequence())))
     return false;
   inode_ids_.insert(attributes.inode_id());
   return true;

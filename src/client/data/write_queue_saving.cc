@@ -11,9 +11,6 @@ namespace {
 
 // An incomplete chunk waits this long for further writes.
 constexpr Duration kMergeDelay = 10ms;
-// Overwrites wait this long for further ones, unless they have this many bytes.
-constexpr Duration kOverwriteMergeDelay = 200ms;
-constexpr std::size_t kOverwriteBatchBytes = 2 * kMiB;
 constexpr Duration kRetryDelay = 100ms;
 
 }  // namespace
@@ -25,12 +22,7 @@ Task<> WriteQueue::run_tail(std::shared_ptr<WriteQueue> self) {
   while (true) {
     const Duration idle_delay = tail.idle_time - session.get_loop().now();
     if (self->has_writes()) {
-      // A repetition of sent overwrites must not be delayed by a stream.
-      if (!self->buffer_.empty() && self->sent_overwrites_.empty()) {
-        co_await self->save_writes();
-      } else {
-        co_await self->save_overwrites();
-      }
+      co_await self->save_writes();
       if (!self->has_writes()) self->unleased_access_.reset();
     } else if (tail.direct_write_count != 0 ||
                (!tail.is_close_requested && self->waiting_write_count_ != 0)) {
@@ -71,7 +63,7 @@ Task<> WriteQueue::save_writes() {
   PageLease::Access access;
   FileWriter writer(session_, inode_id_, *page_lease_, access);
   const bool is_batch = buffer_.get_begin().offset < kChunkSize;
-  const bool is_last = is_batch && tail_->is_close_requested && !has_overwrites();
+  const bool is_last = is_batch && tail_->is_close_requested;
   tail_->has_sent_close |= is_last;
   writer.set_tail_change(make_tail_change(is_last ? pb::TailChange::SAVE_AND_CLOSE : pb::TailChange::SAVE));
   Task<Status> saving = is_batch ? save_batch(writer) : save_stream(writer);
@@ -81,40 +73,6 @@ Task<> WriteQueue::save_writes() {
   } else if (is_last) {
     tail_->state = Tail::State::kClosed;
   }
-}
-
-Duration WriteQueue::get_overwrite_delay() const {
-  if (tail_->is_close_requested || exclusion_count_ != 0 ||
-      overwrites_.get_charged_bytes() >= kOverwriteBatchBytes ||
-      !session_.write_budget.has_capacity(kChunkSize))
-    return 0s;
-  return std::min(overwrites_.get_start_time() + kOverwriteMergeDelay, tail_->idle_time) -
-         session_.get_loop().now();
-}
-
-Task<> WriteQueue::save_overwrites() {
-  if (sent_overwrites_.empty()) {
-    if (const Duration delay = get_overwrite_delay(); delay > 0s) {
-      co_await work_added_.wait_for(delay);
-      co_return;
-    }
-    sent_overwrites_ = std::exchange(overwrites_, {});
-  }
-  const MonotonicTime start_time = session_.get_loop().now();
-  const Status status = co_await sent_overwrites_.save_writes(session_, inode_id_, *page_lease_,
-                                                              make_tail_change(pb::TailChange::SAVE));
-  if (status) {
-    session_.write_budget.record_save_duration(session_.get_loop().now() - start_time);
-    remove_overwrites(sent_overwrites_);
-  } else {
-    // Only a read of a gap fails with this code.
-    co_await resolve_failure(status.code() == ErrorCode::kStaleDataEpoch ? ErrorCode::kTimeout : status);
-  }
-}
-
-void WriteQueue::remove_overwrites(OverwriteBuffer& overwrites) {
-  session_.write_budget.release_bytes(std::exchange(overwrites, {}).get_charged_bytes());
-  writes_finished_.notify_all();
 }
 
 Task<Status> WriteQueue::save_batch(FileWriter& writer) {
@@ -158,11 +116,10 @@ Task<> WriteQueue::resolve_failure(Status status) {
       }
       status = Error{ErrorCode::kIo, "another client has changed the size meanwhile"};
     } else if (attributes.emptied_at() > tail_->base_version ||
-               (tail_->has_sent_close && attributes.size() == tail_->size &&
-                attributes.open_tail().session_id() != session_.id)) {
+               (tail_->has_sent_close && attributes.size() == tail_->size)) {
       status = ErrorCode::kNotFound;
     } else {
-      status = Error{ErrorCode::kIo, "another client has changed or accepted the file meanwhile"};
+      status = Error{ErrorCode::kIo, "another client has truncated or accepted the file meanwhile"};
     }
   }
   if (status.code() == ErrorCode::kTimeout) {
@@ -170,7 +127,7 @@ Task<> WriteQueue::resolve_failure(Status status) {
   } else if (status.code() == ErrorCode::kNotFound) {
     // The writes are saved, or they precede the removal of the file or of its content.
     tail_->state = Tail::State::kClosed;
-    remove_all_writes();
+    finish_writes(buffer_.get_end());
   } else {
     discard_writes(status.error());
   }
@@ -184,13 +141,6 @@ void WriteQueue::finish_writes(WriteBoundary boundary) {
   writes_finished_.notify_all();
 }
 
-void WriteQueue::remove_all_writes() {
-  buffer_.seal_segment();
-  if (!buffer_.empty()) finish_writes(buffer_.get_end());
-  remove_overwrites(sent_overwrites_);
-  remove_overwrites(overwrites_);
-}
-
 void WriteQueue::discard_writes(const Error& cause) {
   const bool keeps_tail = !has_writes() || is_enforced(SafetyRule::kKeepTailAfterDiscard);
   if (keeps_tail) tail_->state = Tail::State::kLost;
@@ -201,7 +151,7 @@ void WriteQueue::discard_writes(const Error& cause) {
   last_loss_ = make_error(is_space_error(cause.code) ? cause.code : ErrorCode::kIo,
                           "buffered writes to inode {} were not saved: {}", inode_id_, cause.to_string());
   session_.writeback_errors.record_error(inode_id_, last_loss_);
-  remove_all_writes();
+  if (has_writes()) finish_writes(buffer_.get_end());
   if (loss_handler_) loss_handler_(last_loss_);
 }
 

@@ -25,10 +25,6 @@ class WritePath {
   // `written_length` is that of the reply, or 0 for an error. Send the reply without suspending again.
   Task<> finish_write(WriteArrival arrival, pid_t thread_id, bool is_in_page_cache,
                       std::size_t written_length);
-  // Call it before each change through `file` that can extend the file.
-  void record_writer(OpenFile& file) const {
-    if (file_.get_size() == 0) file.record_empty_file();
-  }
   // True if a WRITE has failed since the last SETATTR. The kernel then ignores the call's other WRITEs.
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
   void clear_write_failure() { has_write_failed_ = false; }
