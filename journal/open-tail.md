@@ -51,7 +51,17 @@ The null file system discards writes in one thread.
 | 1 MiB | 109 | 129 | 582 | 3,990 |
 | 1 MiB, 16 streams | | | 453 | 6,960 |
 
-MEASUREMENTS
+The finished design, as medians of three alternating runs and their ranges. The second column adds the larger buffers, which change only the streams, and the skipped inspection, which changes only the 8 KiB writes.
+
+| | Buffer of 16 MiB, each caller inspected | 64 MiB for a file and 256 MiB in all, repeated blocks not inspected |
+|---|--:|--:|
+| 8 KiB, 12 servers on one disk | 75 (74 to 90) | 81 (81 to 112) |
+| The same beside a remote `ls -l` twice a second | 75 (73 to 78) | 80 (76 to 92) |
+| 1 MiB | 548 (522 to 592) | 797 (670 to 808) |
+| 1 MiB, 16 streams, after the disk had taken 7.5 GB | 155 (152 to 158) | 181 (179 to 226) |
+| 8 KiB, 48 servers on tmpfs | 80 (80 to 81) | 91 (90 to 96) |
+| 1 MiB | 782 (585 to 850) | 1,064 (1,057 to 1,071) |
+| 1 MiB, 16 streams | 782 (620 to 923) | 1,428 (1,219 to 1,493) |
 
 On tmpfs, the prototype's limits were these. Removing the pacer, or 8 stream threads, gained nothing.
 
@@ -74,7 +84,10 @@ On tmpfs, the prototype's limits were these. Removing the pacer, or 8 stream thr
 | Every request of a closing save carries its `TailChange` | The cancellation of an append after `ENOSPC` would then have closed the tail of a short file |
 | Delete the refusal of renames after a loss | Lost stores to mappings have no tail, so they keep it |
 | Revoke a silent holder's lease only on a conflict | A conflict needs a grace period for a holder that has just returned, and that cost 4.8 s for each file of a dead host. A revocation loses no write any more, so every set revokes after 12 s. The price: a read between a writer's return and its save gets `EIO` |
-| A snapshot's reader treats every tail as incomplete | A backup would fail whenever a job writes. The revocation marks the tail as abandoned, and only that counts. A snapshot within 12 s of the writer's death still reads as a prefix |
+| A snapshot's reader treats every tail as incomplete | A backup would fail whenever a job writes. The revocation marks the tail as abandoned, and only that counts. That was too weak: a backup directly after a killed mount's job saved the short file. The reader now also asks the live inode, and refuses the file if the same tail was abandoned without another commit |
+| A backup may fail on an incomplete file | One killed `shoal cp` stopped all backups of its project. A run now saves the other files, and then reports it |
+| Only the writer's own `fsync` reports content as saved | So do `syncfs`, `RWF_DSYNC` and another client's write with its `fsync`; each now ends the buffering of that file. The `fsync` of an incomplete file succeeded too, and now fails. An `fsync` on another mount that has written nothing sends no request, and remains unseen |
+| Whoever finds a file empty has created it | Jobs share a log that was created empty, and a paused one made it unreadable. `O_APPEND` now needs a create or truncation on that mount |
 | An incomplete file is a fault of `fsck` | Every dead client host would make the volume unclean and fail a repair. It is listed, but not counted |
 | Gather a split call to its end before buffering it | It kept a crash from leaving part of a call. Such a file no longer opens, so calls of any length and of untraceable callers are now buffered in parts |
 | The idle timer may run while a write waits for the survey of free space | With one set down, the tail closed before the survey ended, and the write was never buffered |
@@ -83,9 +96,11 @@ A child's `exec` closes the descriptors that it has inherited, which closes the 
 
 ## Overwrites
 
-A tail with `has_overwrites` also covers bytes below the end, so only a truncation to 0 removes it, and any other session's write clears its sequence, which refuses its saves.
-The first overwrite of a burst is written through, and sets the flag. Only the file's creator buffers overwrites, also with `write_behind`: a database must be able to read its file after a crash.
-Ranges of one chunk that are at most 64 KiB apart are saved as one write, after a read of the gaps. 1,000 random writes of 100 bytes to a file of 2 MiB take 46 requests.
+Buffered overwrites were built and reverted; the commit "Buffer the overwrites of a new file" has the code. A tail with `has_overwrites` covered bytes below the end, and close ranges were saved as one write after a read of the gaps.
+1,000 random writes of 100 bytes to a file of 2 MiB then took 46 requests, and 1,000 blocks of a preallocated file 33. An independent test found two faults:
+
+- Overwrites were saved after later appends. A snapshot of a loop of `pwrite` to a header and an append had 1,787 records, but a header that said 1,775. A snapshot must be a prefix of the calls, and merging in order needs one commit for many ranges on several sets.
+- Another client's write fenced the unsaved overwrites, unless it asked for a tail itself. The replay then replaced its synced bytes.
 
 ## Inspecting the caller
 

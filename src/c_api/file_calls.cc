@@ -15,6 +15,8 @@ constexpr int kSupportedOpenFlags = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_N
 
 Task<Status> prepare_write(Volume& volume, shoal_file& handle) {
   SHOAL_CO_TRY(co_await volume.get_lock_table().check_locks(handle.inode.inode_id));
+  if ((handle.flags & O_DSYNC) != 0)
+    SHOAL_CO_TRY(co_await volume.get_client().check_complete(handle.inode.inode_id));
   co_return co_await volume.clear_privilege_bits(handle.inode);
 }
 
@@ -173,16 +175,13 @@ extern "C" int shoal_fsync(shoal_file* file) {
     SHOAL_TRY(check_not_null({{"file", file}}));
     return file->client.run_task([&](Volume& volume) -> Task<Status> {
       const Status synced = co_await file->file->sync_writes();
-      // `synced` has the losses since the open. Any earlier one is reported once, unless the file was emptied
-      // or accepted.
-      Status completeness;
-      if (synced) completeness = co_await volume.get_client().check_complete(file->inode.inode_id);
+      // `synced` has the losses since the open. An earlier one matters only while the file is incomplete.
       WritebackErrors& errors = volume.get_client().get_writeback_errors();
       WritebackErrors::Cursor cursor;
-      const Status unreported = errors.take_error(file->inode.inode_id, cursor);
+      static_cast<void>(errors.take_error(file->inode.inode_id, cursor));
       errors.remove_reported_error(file->inode.inode_id);
       SHOAL_CO_TRY(synced);
-      if (!completeness) SHOAL_CO_TRY(unreported);
+      SHOAL_CO_TRY(co_await volume.get_client().check_complete(file->inode.inode_id));
       const std::shared_ptr<FileLocks> locks = volume.get_lock_table().open_locks(file->inode.inode_id);
       co_return co_await locks->confirm_locks();
     });

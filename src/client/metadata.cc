@@ -102,7 +102,7 @@ Task<Result<Attributes>> Client::set_attributes(InodeId inode_id, AttributeChang
     while (true) {
       Result<Attributes> attributes = co_await start();
       if (attributes && *changes.size == 0) session_->writeback_errors.record_emptied_file(inode_id);
-      if (attributes) queue->record_truncation(*changes.size);
+      if (attributes) queue->record_truncation(*attributes);
       if (attributes) co_return attributes;
       // The request has waited behind another client's append. With checked_uid, the caller repeats it.
       if (attributes.code() == ErrorCode::kConflict && !changes.checked_uid) continue;

@@ -25,6 +25,8 @@ SnapshotInode import_inode(pb::Inode& record) {
                       .stripes = std::move(*record.mutable_attributes()->mutable_stripes()),
                       .is_suspect = record.attributes().is_suspect(),
                       .change_epoch = record.snapshot_epoch()};
+  if (record.attributes().has_open_tail())
+    inode.open_tail = std::make_shared<pb::OpenTail>(record.attributes().open_tail());
   // An inode that has changed since can lack the late resolution of a transaction.
   inode.attributes.parent_id = 0;
   inode.attributes.subdirectory_count.reset();
@@ -177,13 +179,32 @@ Task<Result<IntervalSet>> SnapshotReader::list_data_chunks(const SnapshotInode& 
   co_return chunks.intersect(possible_chunks);
 }
 
+Task<Status> SnapshotReader::check_complete(const SnapshotInode& file) const {
+  const std::shared_ptr<pb::OpenTail> tail = file.open_tail;
+  if (!tail || tail->session_id() == 0) co_return {};
+  const InodeId inode_id = file.attributes.inode_id;
+  if (!tail->is_abandoned()) {
+    pb::SetRequest request;
+    request.set_get_attributes(inode_id);
+    const SetReply reply = co_await router_.call_slot(get_slot(inode_id), std::move(request));
+    if (reply.get_code() != ErrorCode::kNotFound) SHOAL_CO_TRY(reply.get_status());
+    const pb::OpenTail& current = reply.response.outcome().attributes().open_tail();
+    if (current.session_id() != tail->session_id() || current.sequence() != tail->sequence() ||
+        current.end() != tail->end() || !current.is_abandoned()) {
+      tail->Clear();
+      co_return {};
+    }
+    tail->set_is_abandoned(true);
+  }
+  co_return make_error(ErrorCode::kIo, "inode {} was incomplete: its writer had not saved all writes",
+                       inode_id);
+}
+
 Task<Result<SnapshotChunk>> SnapshotReader::read_chunk(const SnapshotInode& file, ChunkRange range) const {
   const InodeId inode_id = file.attributes.inode_id;
   if (file.is_suspect)
     co_return make_error(ErrorCode::kIo, "inode {} may have lost data in a revival", inode_id);
-  if (file.attributes.is_incomplete)
-    co_return make_error(ErrorCode::kIo, "inode {} was incomplete: its writer had not saved all writes",
-                         inode_id);
+  SHOAL_CO_TRY(co_await check_complete(file));
   SetReply reply;
   if (get_possible_chunks(file).contains(range.index)) {
     pb::SetRequest request = make_request();

@@ -17,6 +17,8 @@ struct SnapshotInode {
   std::vector<std::pair<std::string, std::string>> extended_attributes;
   pb::StripeState stripes;
   bool is_suspect = false;
+  // Null if the file had none. See SnapshotReader::check_complete, which clears the tail of a live writer.
+  std::shared_ptr<pb::OpenTail> open_tail;
   // The inode's record has not changed since the end of this epoch. Its chunks may have, during an open
   // write.
   SnapshotEpoch change_epoch = 0;
@@ -51,6 +53,9 @@ class SnapshotReader {
                                              std::optional<SnapshotEpoch> base_epoch = {}) const;
   // Returns the chunks of `file` that hold data, and at most a few thousand others.
   Task<Result<IntervalSet>> list_data_chunks(const SnapshotInode& file) const;
+  // Fails with kIo if the file was incomplete. That includes a writer that had not lost its lease yet, but
+  // has lost it since without another commit. The first call for such a file recalls that lease.
+  Task<Status> check_complete(const SnapshotInode& file) const;
   // Requires a range below the file's size.
   Task<Result<SnapshotChunk>> read_chunk(const SnapshotInode& file, ChunkRange range) const;
   // Returns fewer than `length` bytes only at the end of the file.

@@ -81,6 +81,7 @@ struct NodeState {
   bool is_retired = false;
   bool may_have_zero_link_count = false;     // See link_count_guard.h.
   bool is_temporary = false;                 // See NodeTable::add_temporary_directory.
+  pid_t creating_thread_id = 0;              // Until the first open of a file that this mount has created.
   std::optional<std::uint64_t> creator_key;  // Only under root squash. See FileSystem::is_creator.
   // A process whose mounts are not in /proc has looked up this directory, or a name below it.
   bool may_have_invisible_mount = false;

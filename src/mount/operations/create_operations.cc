@@ -57,6 +57,7 @@ Task<Status> FileSystem::create_file(Request& request, NodeLocation location, st
   const fuse_entry_param entry = make_entry(add_new_node(location, attributes), attributes);
   SHOAL_CO_ASSIGN(const fuse_file_info info,
                   co_await add_file_handle(request, entry.ino, attributes, flags & ~O_TRUNC));
+  files_.find_cache(attributes.inode_id)->get_write_path().record_creation();
   if (!request.send_reply(fuse_reply_create, &entry, &info)) files_.remove_handle(info.fh);
   co_return {};
 }
@@ -68,6 +69,7 @@ Task<Status> FileSystem::create_regular_node(Request& request, NodeLocation loca
   CreatingCall call;
   if (options_.squashes_root) call = co_await find_creating_call(loop_, client_, request);
   const NodeId node_id = add_new_node(location, attributes);
+  nodes_.find_state(node_id)->creating_thread_id = request.get_thread_id();
   if (options_.squashes_root && !call.is_mknod)
     nodes_.find_state(node_id)->creator_key = request.get_thread().get_key();
   reply_entry(request, node_id, attributes);

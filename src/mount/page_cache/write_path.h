@@ -25,6 +25,8 @@ class WritePath {
   // `written_length` is that of the reply, or 0 for an error. Send the reply without suspending again.
   Task<> finish_write(WriteArrival arrival, pid_t thread_id, bool is_in_page_cache,
                       std::size_t written_length);
+  // An open handle has created or emptied the file.
+  void record_creation() { is_created_ = true; }
   // True if a WRITE has failed since the last SETATTR. The kernel then ignores the call's other WRITEs.
   [[nodiscard]] bool has_write_failed() const { return has_write_failed_; }
   void clear_write_failure() { has_write_failed_ = false; }
@@ -61,6 +63,7 @@ class WritePath {
   std::optional<std::uint64_t> continuation_offset_;
   std::uint64_t last_written_end_ = 0;
   bool has_write_failed_ = false;
+  bool is_created_ = false;
   Timer update_timer_{file_.loop};
   TaskScope background_removals_;
 };

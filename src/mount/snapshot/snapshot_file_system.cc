@@ -275,7 +275,7 @@ Task<Status> SnapshotFileSystem::open_node(Request& request, const Node& node, i
   if ((flags & O_ACCMODE) != O_RDONLY) co_return ErrorCode::kReadOnly;
   SHOAL_CO_TRY(
       check_access(request.get_caller(), node.inode.attributes, (flags & kExecuteFlag) != 0 ? X_OK : R_OK));
-  if (node.inode.attributes.is_incomplete) co_return ErrorCode::kIo;
+  SHOAL_CO_TRY(co_await reader_.check_complete(node.inode));
   const bool is_directory = S_ISDIR(node.inode.attributes.mode);
   fuse_file_info file = {};
   file.keep_cache = 1;

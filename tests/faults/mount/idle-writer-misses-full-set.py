@@ -22,9 +22,10 @@ def check_write():
     if not IS_CONTROL:
         fill_set(cluster.connect_client())
     time.sleep(IDLE_SECONDS)
-    results = get_call_result(os.write, writer, os.urandom(MIB // 2)), get_call_result(os.close, writer)
-    if results[1] != "success":
-        return f"write gave {results[0]}, and close gave {results[1]}"
+    # The first of these would open a tail on a volume with space.
+    results = [get_call_result(os.write, writer, os.urandom(MIB // 4)) for _ in range(3)]
+    if (close_result := get_call_result(os.close, writer)) != "success":
+        return f"the writes gave {results}, and close gave {close_result}"
 
 
 run_test(check_write)

@@ -2,7 +2,7 @@
 
 A mount is killed within a burst. A snapshot from before that, while the writer was alive, reads as a prefix.
 """
-# Properties: seconds=40
+# Properties: seconds=60
 import concurrent.futures
 import errno
 import json
@@ -11,8 +11,8 @@ import threading
 import time
 
 from harness import (SHOAL, Cluster, become_user, get_call_result, log, read_file, require_timing, run_command,
-                     run_test)
-from harness.backup import BACKUP_DIRECTORY, run_backup
+                     run_test, write_file)
+from harness.backup import get_latest_generation, run_backup
 from harness.buffering import find_readable_size, open_tail
 from harness.processes import USER_ID
 
@@ -39,10 +39,12 @@ def check_promise():
     cluster.run_checked("project", "create", "/project")
     writer, reader = cluster.add_mount(options="write_behind"), cluster.add_mount(options="allow_other")
     path = reader.path + "/project/output"
+    write_file(reader.path + "/project/other", b"complete")
     descriptor = os.open(writer.path + "/project/output", os.O_WRONLY | os.O_CREAT, 0o444)
     open_tail(descriptor)
     threading.Thread(target=write_lines, args=[descriptor]).start()
     cluster.run_checked("snapshot", "create", "/project", "alive")
+    time.sleep(0.5)  # The writer commits again.
     writer.process.kill()
     require_timing(find_readable_size(path) is None, "the file had no tail")
     cluster.run_checked("snapshot", "create", "/project", "dead")
@@ -59,11 +61,11 @@ def check_promise():
         "cp": run_command(SHOAL, "cp", path, copy_path, check=False).returncode and not os.path.exists(copy_path),
         "snapshot of a live writer": read_file(alive_root + "/output").startswith(b"first\n"),
         "snapshot of a dead writer": find_readable_size(dead_root + "/output") is None,
-        "backup": run_backup(cluster, "/project") != 0 and not os.path.exists(BACKUP_DIRECTORY + "/latest"),
+        "backup": run_backup(cluster, "/project") == 1 and os.listdir(get_latest_generation()) == ["other"],
         "another user": accept_as_user(path) == "EPERM" and find_readable_size(path) is None,
         "owner": not os.chown(path, USER_ID, -1) and accept_as_user(path) == "success" and len(read_file(path)) == size,
         "second acceptance": accept_as_user(path) == "ENODATA",
-        "backup afterwards": run_backup(cluster, "/project") == 0,
+        "backup afterwards": run_backup(cluster, "/project") == 0 and len(os.listdir(get_latest_generation())) == 2,
         "find afterwards": not list_incomplete_files(reader.path),
     }
     log(results)

@@ -12,6 +12,7 @@ from harness import IS_CONTROL, MIB, LocalCluster, create_client_namespace, log,
 
 HEADER_LINE = b"@header\n"
 FILE_COUNT = 32
+BURST_BLOCK_COUNT = 4  # The first opens the tail.
 LINK_RATE = "100mbit"
 REQUEST_TIMEOUT = "30s"
 
@@ -37,9 +38,10 @@ def check_promise():
         os.write(descriptor, HEADER_LINE)
         os.write(descriptor, HEADER_LINE)
     start_time = time.monotonic()
-    for _ in range(block_count):
+    for _ in range(block_count // BURST_BLOCK_COUNT):
         for descriptor in descriptors:
-            record_error(os.write, descriptor, block)
+            for _ in range(BURST_BLOCK_COUNT):
+                record_error(os.write, descriptor, block)
     log(f"{file_count * block_count} MiB written to {file_count} files in {time.monotonic() - start_time:.0f} s")
     for descriptor in descriptors:
         record_error(os.close, descriptor)
