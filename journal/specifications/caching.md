@@ -175,6 +175,7 @@ From its first session on, a proxy renews 3 s or half a term before the end, als
 
 Before a change, the owner recalls the record from the proxies of its holders. Each pushes the entry to those sessions, and acknowledges after their next renewal.
 An idle client is not waited for: the reply to its next renewal has the entry.
+A new access time takes the same path, but ends no lease, and nothing waits for it. The mark has it until every proxy has acknowledged, so a new leader or owner sends it again.
 
 | Event | Changes to leased records | Reads |
 |---|---|---|

@@ -102,7 +102,8 @@ LeaseTable::Update LeaseTable::add_grants(const LeasedRead& read, const SetReply
   return update;
 }
 
-void LeaseTable::apply_access_time(const pb::AccessTimeChange& change) {
+void LeaseTable::apply_access_time(const LeaseKey& key, const pb::AccessTimeChange& change) {
+  get_last_invalidation_count(key) = ++invalidation_count_;
   for (const std::shared_ptr<ReadLease>& lease : list_leases(change.inode_id(), /*max_entry_count=*/0))
     update_access_time(change, lease->reply.response);
 }

@@ -67,7 +67,8 @@ class LeaseTable {
   [[nodiscard]] LeaseList invalidate_key(const LeaseKey& key);
   // Ends the leases in `slots`, which include all that become uncovered or covered.
   [[nodiscard]] LeaseList invalidate_slots(const SlotSet& slots, SlotSet uncovered_slots);
-  void apply_access_time(const pb::AccessTimeChange& change);
+  // Keeps the leases on `key`, but discards the grants in flight.
+  void apply_access_time(const LeaseKey& key, const pb::AccessTimeChange& change);
 
   // Counts as a use. The lease may be waiting for a renewal. Returns null if there is none.
   std::shared_ptr<ReadLease> find_lease(const LeasedRead& read);

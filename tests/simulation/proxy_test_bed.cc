@@ -21,8 +21,9 @@ Task<> repeat_reads(Client& client, InodeId inode_id, Duration& max_duration) {
 
 }  // namespace
 
-ProxyTestBed::ProxyTestBed(Simulation& simulation)
-    : TestBed(simulation, generate_cluster_options(simulation, 3, kNeverWideningThreshold), kNoWorkers) {}
+ProxyTestBed::ProxyTestBed(Simulation& simulation, std::uint32_t set_count)
+    : TestBed(simulation, generate_cluster_options(simulation, set_count, kNeverWideningThreshold),
+              kNoWorkers) {}
 
 InodeId ProxyTestBed::create_directory(SetId owner_id) {
   while (true) {

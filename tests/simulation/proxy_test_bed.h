@@ -14,7 +14,7 @@ class ProxyTestBed : public TestBed {
   // The wait for a proxy that does not answer, in a volume of this size.
   static constexpr Duration kProxyExpiryTime = 4800ms;
 
-  explicit ProxyTestBed(Simulation& simulation);
+  explicit ProxyTestBed(Simulation& simulation, std::uint32_t set_count = 3);
 
   ClientConnection connect_reader(SetId proxy_id);
   enum class Grantor : std::uint8_t { kProxy, kOwner };

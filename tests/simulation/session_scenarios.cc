@@ -215,7 +215,77 @@ void run_renewals_of_many_leases(Simulation& simulation) {
   test_bed.verify_convergence();
 }
 
+// The owner's successor must wait for the longer term that its predecessor has granted.
+void run_coverage_of_large_volume(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation, /*set_count=*/33);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const InodeId inode_id = test_bed.start_renewals(reader, kOwnerId, test_bed.choose_grantor());
+  const SetTraffic traffic(simulation, drop_packets([](const SetPacket& packet) {
+                             return is_recall_to_proxy(packet) || is_coverage_of_proxy(packet);
+                           }));
+  test_bed.restart_leader(kOwnerId);
+  test_bed.wait_for_leader(kOwnerId);
+  const Duration election_time = simulation.now();
+  test_bed.change_mode(inode_id, 2 * kMaxCoverageDelay);
+  // A term of 5 s and its margin, on a fast clock.
+  expect_true(simulation.now() - election_time > 5400ms, "a successor waited only {} ms",
+              (simulation.now() - election_time) / 1ms);
+  test_bed.expect_current_mode(test_bed.start_read(reader, inode_id));
+}
+
+// A recovery can change records without a recall, so a proxy must read them again.
+void run_proxy_cache_across_recovery(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  test_bed.acquire_lease(test_bed.connect_reader(kProxyId), test_bed.directory_id);
+  pb::ConfigRequest request;
+  request.mutable_start_recovery();
+  expect_value(simulation.run_task(test_bed.get_cluster().get_admin().call(request)), "starting a recovery");
+  bool has_fetched = false;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    has_fetched |= packet.request.get_permissions() == test_bed.directory_id &&
+                   packet.request.lease_request().proxy_set_id() == kProxyId;
+    return 0s;
+  });
+  test_bed.wait_for_recovery();
+  test_bed.acquire_lease(test_bed.connect_reader(kProxyId), test_bed.directory_id);
+  expect_true(has_fetched, "a proxy kept a lease from before the recovery");
+}
+
+// The leader that logs the new time delivers it to no proxy.
+void run_access_time_across_failover(Simulation& simulation) {
+  ProxyTestBed test_bed(simulation);
+  const ClientConnection reader = test_bed.connect_reader(kProxyId);
+  const InodeId inode_id = test_bed.directory_id;
+  expect_value(simulation.run_task(test_bed.get_client().set_attributes(inode_id, {.access_time = 0})),
+               "utimens");
+  Attributes attributes;
+  for (int count = 0; count < 6; ++count) {
+    simulation.run_for(2s);
+    if (test_bed.choose_grantor() == Grantor::kProxy)
+      share_directory(test_bed, {.inode_id = inode_id, .operation = pb::SetRequest::kGetAttributes});
+    attributes = expect_value(simulation.run_task(reader.client.get_attributes(inode_id)), "get_attributes");
+  }
+  {
+    const SetTraffic traffic(simulation, drop_packets([](const SetPacket& packet) {
+                               return is_recall_to_proxy(packet) || is_coverage_of_proxy(packet);
+                             }));
+    pb::SetRequest request;
+    request.mutable_advance_access_time()->set_inode_id(inode_id);
+    simulation.run_task(test_bed.get_client().get_router().call_slot(get_slot(inode_id), request));
+    test_bed.restart_leader(kOwnerId);
+  }
+  simulation.run_for(15s);
+  const Attributes later =
+      expect_value(simulation.run_task(reader.client.get_attributes(inode_id)), "get_attributes");
+  expect_true(later.access_time != 0, "a holder kept the former access time");
+  test_bed.verify_convergence();
+}
+
 const DirectedScenarios kScenarios{
+    {"coverage-of-large-volume", run_coverage_of_large_volume},
+    {"proxy-cache-across-recovery", run_proxy_cache_across_recovery},
+    {"access-time-across-failover", run_access_time_across_failover},
+
     {"leases-across-failover", run_leases_across_failover},
     {"leases-across-handover", run_leases_across_handover},
     {"leases-across-move", run_leases_across_move},

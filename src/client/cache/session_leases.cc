@@ -59,7 +59,6 @@ bool SessionLeases::try_renew(const pb::SessionUpdate& update, MonotonicTime sen
   }
   apply_entries(update, effects);
   table.renewal_time = std::max(table.renewal_time, send_time);
-  for (const pb::AccessTimeChange& change : update.access_time_changes()) table.apply_access_time(change);
   return true;
 }
 
@@ -80,6 +79,8 @@ void SessionLeases::apply_entries(const pb::SessionUpdate& update, Effects& effe
       SlotSet uncovered_slots(update.uncovered_slots());
       slots.add(uncovered_slots);
       add_ended_keys(table.invalidate_slots(slots, std::move(uncovered_slots)), effects);
+    } else if (entry.has_access_time()) {
+      table.apply_access_time({entry.inode_id(), entry.name()}, entry.access_time());
     } else {
       static_cast<void>(
           table.invalidate_key(effects.ended_keys.emplace_back(entry.inode_id(), entry.name())));

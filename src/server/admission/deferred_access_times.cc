@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/inode_version.h"
+#include "state/namespace/leases.h"
 #include "state/namespace/records.h"
 
 namespace shoal {
@@ -11,21 +11,13 @@ namespace {
 constexpr Duration kScanPeriod = 1s;
 constexpr std::size_t kBatchUpdateCount = 256;
 
-pb::AccessTimeChange make_access_time_change(const pb::Attributes& attributes) {
-  pb::AccessTimeChange change;
-  change.set_inode_id(attributes.inode_id());
-  change.set_version(get_inode_version(attributes));
-  change.set_access_time(attributes.access_time());
-  return change;
-}
-
 }  // namespace
 
 Task<pb::SetResponse> propose_access_time(LeaderContext& context, LeaseManager& leases,
                                           pb::SetCommand& command) {
   pb::SetResponse response = co_await context.propose(command);
   if (response.outcome().has_attributes())
-    leases.queue_access_time(make_access_time_change(response.outcome().attributes()));
+    leases.start_sending_access_time(make_attributes_key(response.outcome().attributes()));
   co_return response;
 }
 

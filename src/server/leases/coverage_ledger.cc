@@ -9,9 +9,7 @@
 namespace shoal {
 namespace {
 
-// Of one renewal.
-constexpr int kMaxRecallCount = 2048;
-constexpr std::size_t kMaxAccessTimeCount = 4096;
+constexpr int kMaxRecallCount = 2048;  // Of one renewal.
 
 }  // namespace
 
@@ -30,36 +28,24 @@ bool CoverageLedger::try_renew_coverage(SetId proxy_id, Duration term, Monotonic
     if (coverage.recalls_size() == kMaxRecallCount) return false;
     *coverage.add_recalls() = recall.message;
   }
-  Proxy& proxy = proxies_[proxy_id];
+  MonotonicTime& expiry_time = expiry_times_[proxy_id];
   if (is_enforced(SafetyRule::kWaitForRenewedCoverage))
-    proxy.expiry_time = std::max(proxy.expiry_time, now + add_clock_error(term));
+    expiry_time = std::max(expiry_time, now + add_clock_error(term));
   coverage.set_term_ms(term / 1ms);
-  for (auto& [inode_id, change] : std::exchange(proxy.access_times, {}))
-    *coverage.add_access_time_changes() = std::move(change);
   return true;
 }
 
-void CoverageLedger::queue_access_time(SetId proxy_id, const pb::AccessTimeChange& change,
-                                       MonotonicTime now) {
-  Proxy& proxy = proxies_[proxy_id];
-  if (now < std::max(proxy.expiry_time, inherited_expiry_time_) &&
-      proxy.access_times.size() < kMaxAccessTimeCount)
-    proxy.access_times[change.inode_id()] = change;
-}
-
-std::optional<CoverageLedger::RecallId> CoverageLedger::add_recall(SetId proxy_id, const LeaseKey& key,
-                                                                   pb::ProxyHolders holders,
+std::optional<CoverageLedger::RecallId> CoverageLedger::add_recall(SetId proxy_id, pb::ReadRecall message,
                                                                    MonotonicTime max_deadline,
                                                                    Duration silence, MonotonicTime now) {
   MonotonicTime deadline = std::min(inherited_expiry_time_, now + add_clock_error(inherited_term_) - silence);
-  if (const auto proxy = proxies_.find(proxy_id); proxy != proxies_.end())
-    deadline = std::max(deadline, proxy->second.expiry_time);
+  if (const auto proxy = expiry_times_.find(proxy_id); proxy != expiry_times_.end())
+    deadline = std::max(deadline, proxy->second);
   Recall recall{.proxy_id = proxy_id, .deadline = std::min(deadline, max_deadline)};
   // The leases have ended, or the proxy invalidates the slot before it extends its coverage.
   if (recall.deadline <= now) return std::nullopt;
-  recall.message.set_inode_id(key.inode_id);
-  recall.message.set_name(key.name);
-  *recall.message.mutable_holders() = std::move(holders);
+  const LeaseKey key{message.inode_id(), message.name()};
+  recall.message = std::move(message);
   return recalls_.emplace(RecallId(key, ++last_recall_id_), std::move(recall)).first->first;
 }
 

@@ -30,13 +30,11 @@ class CoverageLedger {
   // Fills in `coverage`, but for its slots. Returns false if too many recalls are pending for one reply.
   // Requires that this replica has been the confirmed leader at some time since the request arrived.
   bool try_renew_coverage(SetId proxy_id, Duration term, MonotonicTime now, pb::Coverage& coverage);
-  // Adds `change` to the proxy's next renewal.
-  void queue_access_time(SetId proxy_id, const pb::AccessTimeChange& change, MonotonicTime now);
 
   // The leases end by `max_deadline` anyway. `silence` is that of the key's mark. Returns nullopt if there is
   // nothing to wait for.
-  std::optional<RecallId> add_recall(SetId proxy_id, const LeaseKey& key, pb::ProxyHolders holders,
-                                     MonotonicTime max_deadline, Duration silence, MonotonicTime now);
+  std::optional<RecallId> add_recall(SetId proxy_id, pb::ReadRecall message, MonotonicTime max_deadline,
+                                     Duration silence, MonotonicTime now);
   void remove_recall(const RecallId& id) { recalls_.erase(id); }
   // Returns null unless the recall is pending. The pointer is valid until it is removed.
   [[nodiscard]] const Recall* find_recall(const RecallId& id, MonotonicTime now) const;
@@ -44,14 +42,9 @@ class CoverageLedger {
   [[nodiscard]] Duration get_remaining_time(const LeaseKey& key, MonotonicTime now) const;
 
  private:
-  struct Proxy {
-    MonotonicTime expiry_time;
-    std::map<InodeId, pb::AccessTimeChange> access_times;
-  };
-
   MonotonicTime inherited_expiry_time_;
   Duration inherited_term_{};
-  std::map<SetId, Proxy> proxies_;
+  std::map<SetId, MonotonicTime> expiry_times_;  // Of the coverage that this leader has granted, by proxy.
   std::uint64_t last_recall_id_ = 0;
   std::map<RecallId, Recall> recalls_;
 };

@@ -38,7 +38,7 @@ LeaseManager::LeaseManager(LeaderContext& context, FileUseLog& file_uses)
       file_uses_(file_uses),
       takeover_clock_(context.state.get_clock()),
       takeover_time_(context.loop.now()) {
-  recall_revoked_marks();
+  resume_inherited_work();
   tasks_.spawn(remove_unused_marks());
 }
 
@@ -47,13 +47,14 @@ void LeaseManager::handle_applied_command() {
   takeover_clock_ = context_.state.get_clock();
   takeover_time_ = context_.loop.now();
   proxies_.record_acquisition();
-  recall_revoked_marks();
+  resume_inherited_work();
 }
 
-// A silence stays true only if every later renewal of coverage carries the recall.
-void LeaseManager::recall_revoked_marks() {
+void LeaseManager::resume_inherited_work() {
   for (const auto& [key, mark] : context_.state.leases.get_marks()) {
+    // A silence stays true only if every later renewal of coverage carries the recall.
     if (is_revoked_mark(mark)) start_recalls(key, mark);
+    if (mark.has_unsent_access_time()) start_sending_access_time(key);
   }
 }
 
@@ -66,15 +67,47 @@ bool LeaseManager::was_recently_recalled(const std::string& key) {
   return recall_time != nullptr && context_.loop.now() - *recall_time < kRecallBackoff;
 }
 
-void LeaseManager::start_recalls(const std::string& key, const pb::LeaseMark& mark) {
-  record_holders_as_users(key, mark);
+void LeaseManager::send_to_holders(const std::string& key, const pb::LeaseMark& mark, pb::ReadRecall recall) {
   HoldersByProxy holders;
   collect_holders(key, holders);
-  const MonotonicTime lifetime_end = std::exchange(get_grants(key, mark), {}).lifetime_end;
   const LeaseKey lease_key = to_lease_key(key);
-  for (auto& [proxy_id, proxy_holders] : holders)
-    proxies_.start_recall(proxy_id, lease_key, std::move(proxy_holders), lifetime_end,
-                          mark.silence_ms() * 1ms);
+  recall.set_inode_id(lease_key.inode_id);
+  recall.set_name(lease_key.name);
+  for (auto& [proxy_id, proxy_holders] : holders) {
+    *recall.mutable_holders() = std::move(proxy_holders);
+    proxies_.start_recall(proxy_id, recall, get_grants(key, mark).lifetime_end, mark.silence_ms() * 1ms);
+  }
+}
+
+void LeaseManager::start_recalls(const std::string& key, const pb::LeaseMark& mark) {
+  record_holders_as_users(key, mark);
+  send_to_holders(key, mark, {});
+  get_grants(key, mark) = {};
+}
+
+void LeaseManager::start_sending_access_time(const std::string& key) {
+  const pb::LeaseMark* mark = context_.state.leases.find(key);
+  if (mark != nullptr && mark->has_unsent_access_time() && !get_mark_state(key).is_sending_access_time)
+    tasks_.spawn(send_access_time(key));
+}
+
+Task<> LeaseManager::send_access_time(std::string key) {
+  MarkState& state = get_mark_state(key);
+  state.is_sending_access_time = true;
+  for (Status status; status;) {
+    const pb::LeaseMark* mark = context_.state.leases.find(key);
+    if (mark == nullptr || !mark->has_unsent_access_time()) break;
+    pb::ReadRecall recall;
+    *recall.mutable_access_time() = mark->unsent_access_time();
+    pb::SetCommand command;
+    command.mutable_mark_record()->set_key(key);
+    command.mutable_mark_record()->set_sent_access_time(recall.access_time().access_time());
+    send_to_holders(key, *mark, std::move(recall));
+    co_await proxies_.wait_for_recalls(to_lease_key(key));
+    status = co_await context_.propose_for_slot(*find_record_slot(key, std::nullopt), std::move(command), {},
+                                                Urgency::kDeferred);
+  }
+  state.is_sending_access_time = false;
 }
 
 void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
@@ -87,8 +120,7 @@ void LeaseManager::invalidate_fenced_files(const pb::ExpireFileLocks& expiry) {
 
 Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, RevocationList& revocations) {
   const pb::LeaseMark* mark = context_.state.leases.find(key);
-  if (mark == nullptr) co_return {};
-  if (is_write_mark(*mark)) {
+  if (mark != nullptr && is_write_mark(*mark)) {
     // Only an earlier release grants write leases, and its clients cannot connect.
     pb::SetCommand fence;
     pb::WriteLease& lease = *fence.mutable_fence_write_lease();
@@ -97,7 +129,9 @@ Task<Status> LeaseManager::revoke(std::string key, pb::SetCommand& command, Revo
     lease.set_fences_chunks(true);
     co_return co_await context_.propose_for_slot(get_slot(parse_inode_id(key)), std::move(fence));
   }
+  // A mark that is being logged precedes `command`, and must get no grant either.
   revocations.push_back(co_await revoke_read_leases(key));
+  if (context_.state.leases.find(key) == nullptr) co_return {};
   command.add_revoked_slot_epochs(get_slot_epoch(context_.state, key));
   command.add_revoked_keys(std::move(key));
   co_return {};
@@ -183,7 +217,7 @@ Task<Status> LeaseManager::remove_mark_batch(std::span<std::string> keys) {
   tasks.reserve(keys.size());
   for (std::string& key : keys) tasks.push_back(revoke(std::move(key), command, revocations));
   for (const Status& status : co_await await_all(context_.loop, std::move(tasks))) SHOAL_CO_TRY(status);
-  if (revocations.empty()) co_return {};
+  if (command.revoked_keys().empty()) co_return {};
   command.mutable_raise_clock();
   co_return to_status((co_await context_.propose(command)).outcome());
 }
@@ -195,7 +229,8 @@ std::vector<std::string> LeaseManager::list_unused_marks() {
   auto state = mark_states_.begin();
   const auto erase_states_before = [&](const std::string* key) {
     while (state != mark_states_.end() && (key == nullptr || state->first < *key)) {
-      const bool is_used = !state->second.revocation.expired() || state->second.is_marking;
+      const bool is_used = !state->second.revocation.expired() || state->second.is_marking ||
+                           state->second.is_sending_access_time;
       state = is_used ? std::next(state) : mark_states_.erase(state);
     }
   };

@@ -47,15 +47,16 @@ class LeaseManager {
   }
   // Returns the proxies through which a move of the directory must be announced too.
   HoldersByProxy list_watching_proxies(InodeId directory_id);
-  void queue_access_time(const pb::AccessTimeChange& change);
+  // Sends the unsent access time of the mark of `key`, if any, to its holders.
+  void start_sending_access_time(const std::string& key);
   // An applied `expiry` may have raised the data epochs of its files, and a read with an older epoch retries
   // until its lease ends. Nothing waits for the holders: the content is unchanged.
   void invalidate_fenced_files(const pb::ExpireFileLocks& expiry);
   // Adds the number of marks that name each session of `counts`.
   void count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const;
 
-  // Recalls or waits out the leases on `key`. A write mark of disk formats 1 to 3 is then gone. For a read
-  // mark, it adds to `revocations` and to `command`, which removes the mark.
+  // Recalls or waits out the leases on `key`. A write mark of disk formats 1 to 3 is then gone. Otherwise
+  // it adds to `revocations`, also without a mark, and makes `command` remove the mark.
   Task<Status> revoke(std::string key, pb::SetCommand& command, RevocationList& revocations);
   // Revokes the leases on `keys` and removes their marks.
   Task<Status> remove_marks(std::vector<std::string> keys);
@@ -81,6 +82,7 @@ class LeaseManager {
     MonotonicTime last_grant_time;
     std::weak_ptr<Revocation> revocation;
     bool is_marking = false;
+    bool is_sending_access_time = false;
     Grants grants;
     // While the slot has this epoch, `grants` includes the leases of former leaders and owners.
     std::optional<std::uint64_t> known_slot_epoch;
@@ -108,7 +110,11 @@ class LeaseManager {
   void record_holders_as_users(const std::string& key, const pb::LeaseMark& mark);
   void record_proxy_use(InodeId inode_id, bool is_directory, SetId proxy_id);
   void start_recalls(const std::string& key, const pb::LeaseMark& mark);
-  void recall_revoked_marks();
+  // `recall` lacks its key and its holders.
+  void send_to_holders(const std::string& key, const pb::LeaseMark& mark, pb::ReadRecall recall);
+  Task<> send_access_time(std::string key);
+  // Finishes what a former leader or owner has logged in marks.
+  void resume_inherited_work();
   Task<std::shared_ptr<Revocation>> revoke_read_leases(std::string key);
   // Returns the revocation of `key` if it still waits for a proxy, and then adds its silence to `command`.
   std::shared_ptr<Revocation> add_proxy_silence(const std::string& key, pb::SetCommand& command);

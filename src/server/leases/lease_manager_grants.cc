@@ -189,16 +189,6 @@ void LeaseManager::collect_holders(const std::string& key, HoldersByProxy& holde
   }
 }
 
-void LeaseManager::queue_access_time(const pb::AccessTimeChange& change) {
-  HoldersByProxy holders;
-  for (const std::string& key : make_inode_mark_keys(change.inode_id())) collect_holders(key, holders);
-  for (const auto& [proxy_id, proxy_holders] : holders) {
-    pb::AccessTimeChange addressed_change = change;
-    *addressed_change.mutable_session_ids() = proxy_holders.session_ids();
-    proxies_.queue_access_time(proxy_id, addressed_change);
-  }
-}
-
 void LeaseManager::count_read_leases(absl::flat_hash_map<std::uint64_t, std::uint32_t>& counts) const {
   for (const auto& [key, mark] : context_.state.leases.get_marks()) {
     for (const pb::LeaseHolder& holder : mark.holders()) {

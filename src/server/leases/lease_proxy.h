@@ -62,7 +62,7 @@ class LeaseProxy {
   void update_coverage();
   void extend_coverage(const pb::Coverage& coverage, MonotonicTime send_time);
   void invalidate_slots(const SlotSet& slots);
-  void invalidate_key(const pb::ReadRecall& recall);
+  void apply_recall(const pb::ReadRecall& recall);
   // For the leases that this proxy no longer holds itself.
   void invalidate_keys(const LeaseList& ended_leases);
   void push_entries(std::span<const SessionTable::Wait> waits);

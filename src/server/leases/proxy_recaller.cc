@@ -56,10 +56,10 @@ Task<> ProxyRecaller::raise_coverage_term(Duration term) {
   static_cast<void>(co_await context_.propose(command));
 }
 
-void ProxyRecaller::start_recall(SetId proxy_id, const LeaseKey& key, pb::ProxyHolders holders,
-                                 MonotonicTime max_deadline, Duration silence) {
+void ProxyRecaller::start_recall(SetId proxy_id, pb::ReadRecall recall, MonotonicTime max_deadline,
+                                 Duration silence) {
   if (std::optional<CoverageLedger::RecallId> id =
-          ledger_.add_recall(proxy_id, key, std::move(holders), max_deadline, silence, context_.loop.now()))
+          ledger_.add_recall(proxy_id, std::move(recall), max_deadline, silence, context_.loop.now()))
     tasks_.spawn(deliver_recall(*std::move(id)));
 }
 

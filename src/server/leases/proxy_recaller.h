@@ -16,13 +16,9 @@ class ProxyRecaller {
   void record_acquisition();
   // The caller has confirmed the leadership.
   Status renew_coverage(SetId proxy_id, pb::Coverage& coverage);
-  void queue_access_time(SetId proxy_id, const pb::AccessTimeChange& change) {
-    ledger_.queue_access_time(proxy_id, change, context_.loop.now());
-  }
 
   // Delivers the recall in the background. The parameters are those of CoverageLedger::add_recall.
-  void start_recall(SetId proxy_id, const LeaseKey& key, pb::ProxyHolders holders, MonotonicTime max_deadline,
-                    Duration silence);
+  void start_recall(SetId proxy_id, pb::ReadRecall recall, MonotonicTime max_deadline, Duration silence);
   [[nodiscard]] Duration get_remaining_time(const LeaseKey& key) const {
     return ledger_.get_remaining_time(key, context_.loop.now());
   }

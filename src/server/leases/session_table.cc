@@ -4,7 +4,6 @@
 
 #include "base/common/check.h"
 #include "base/common/safety_rule.h"
-#include "protocol/lease_names.h"
 #include "protocol/lease_terms.h"
 #include "server/service/clock_error.h"
 
@@ -20,7 +19,6 @@ constexpr std::size_t kMaxLeaseCount = 1048576;
 constexpr std::size_t kMaxSessionCount = 32768;
 constexpr std::size_t kMaxTotalEntryCount = 131072;
 constexpr Duration kMaxIdleTime = 1h;
-constexpr std::size_t kMaxAccessTimeCount = 256;  // Of one session.
 
 }  // namespace
 
@@ -65,8 +63,6 @@ void SessionTable::renew_session(std::uint64_t session_id, const pb::LeaseReques
   fill_update(session, /*position=*/0, update);
   if (!is_enforced(SafetyRule::kCarryRecallsInRenewal)) update.clear_entries();
   update.set_needs_acknowledgement(is_waiting(session.last_wait, contact.time));
-  for (auto& [inode_id, change] : std::exchange(session.access_times, {}))
-    *update.add_access_time_changes() = std::move(change);
 }
 
 void SessionTable::fill_update(Session& session, std::uint64_t position, pb::SessionUpdate& update) {
@@ -163,14 +159,16 @@ void SessionTable::invalidate_slots(const SlotSet& slots, SlotSet uncovered_slot
   for (auto& [session_id, session] : sessions_) session.changed_slots.add(slots);
 }
 
-void SessionTable::queue_access_time(const pb::AccessTimeChange& change) {
-  std::vector<std::uint64_t> session_ids(change.session_ids().begin(), change.session_ids().end());
-  for (const std::string_view name : {std::string_view(), kDirectoryAttributesName})
-    std::ranges::copy(list_holders({change.inode_id(), std::string(name)}), std::back_inserter(session_ids));
+void SessionTable::append_access_time(const pb::ReadRecall& recall) {
+  pb::Invalidation entry;
+  entry.set_inode_id(recall.inode_id());
+  entry.set_name(recall.name());
+  *entry.mutable_access_time() = recall.access_time();
+  std::vector<std::uint64_t> session_ids = list_holders({recall.inode_id(), recall.name()});
+  std::ranges::copy(recall.holders().session_ids(), std::back_inserter(session_ids));
   for (const std::uint64_t session_id : session_ids) {
-    const auto session = sessions_.find(session_id);
-    if (session != sessions_.end() && session->second.access_times.size() < kMaxAccessTimeCount)
-      (session->second.access_times[change.inode_id()] = change).clear_session_ids();
+    if (const auto session = sessions_.find(session_id); session != sessions_.end())
+      append_entry(session->second, entry);
   }
 }
 

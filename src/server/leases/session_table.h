@@ -67,7 +67,8 @@ class SessionTable {
   void invalidate_key(const LeaseKey& key, const pb::ProxyHolders& holders, MonotonicTime now);
   // As in LeaseTable. Each session's next update has the entry.
   void invalidate_slots(const SlotSet& slots, SlotSet uncovered_slots);
-  void queue_access_time(const pb::AccessTimeChange& change);
+  // As invalidate_key, for a recall with an access time.
+  void append_access_time(const pb::ReadRecall& recall);
 
   // Follows invalidate_key. The recall is complete once is_waiting is false for each result.
   [[nodiscard]] std::vector<Wait> list_waits(const LeaseKey& key, const pb::ProxyHolders& holders,
@@ -101,7 +102,6 @@ class SessionTable {
     MonotonicTime push_time = MonotonicTime::min();
     Wait last_wait;
     SlotSet changed_slots;  // Not yet in the log.
-    std::map<InodeId, pb::AccessTimeChange> access_times;
   };
 
   struct Holders {

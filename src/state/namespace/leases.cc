@@ -5,6 +5,7 @@
 #include "base/common/safety_rule.h"
 #include "protocol/file_cache_rules.h"
 #include "protocol/file_lock_rules.h"
+#include "protocol/inode_version.h"
 #include "protocol/lease_names.h"
 #include "state/namespace/blockers.h"
 #include "state/namespace/inodes.h"
@@ -49,6 +50,11 @@ std::string make_directory_attributes_key(InodeId directory_id) {
                         {.directory_id = directory_id, .name = kDirectoryAttributesName});
 }
 
+std::string make_attributes_key(const pb::Attributes& attributes) {
+  return attributes.has_directory() ? make_directory_attributes_key(attributes.inode_id())
+                                    : make_inode_key(attributes.inode_id());
+}
+
 absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state,
                                                            const pb::SetRequest& request,
                                                            const ReadSet& reads) {
@@ -78,8 +84,17 @@ void mark_record(SetState& state, const pb::MarkRecord& request) {
   const pb::LeaseMark& added = request.mark();
   const pb::LeaseMark* existing = state.leases.find(request.key());
   if (existing != nullptr && is_write_mark(*existing)) return;
-  pb::LeaseMark mark = existing != nullptr ? *existing : added;
-  if (existing == nullptr) mark.set_marked_at(state.get_clock());
+  if (request.has_sent_access_time()) {
+    if (existing == nullptr || existing->unsent_access_time().access_time() != request.sent_access_time())
+      return;
+    pb::LeaseMark mark = *existing;
+    mark.clear_unsent_access_time();
+    return state.leases.put(request.key(), mark);
+  }
+  // The clients that a mark of an earlier release names cannot connect.
+  const bool is_new = existing == nullptr || (existing->holders().empty() && !is_shared_mark(*existing));
+  pb::LeaseMark mark = is_new ? added : *existing;
+  if (is_new) mark.set_marked_at(state.get_clock());
   for (const pb::LeaseHolder& holder : added.holders()) {
     if (!names_holder(mark, holder)) *mark.add_holders() = holder;
   }
@@ -106,6 +121,19 @@ void outdate_read_mark(SetState& state, InodeId inode_id) {
     return;
   pb::LeaseMark mark = *existing;
   mark.set_is_outdated(is_enforced(SafetyRule::kRecallOutdatedMarks));
+  state.leases.put(key, mark);
+}
+
+void record_unsent_access_time(SetState& state, const pb::Attributes& attributes) {
+  const std::string key = make_attributes_key(attributes);
+  const pb::LeaseMark* existing = state.leases.find(key);
+  if (existing == nullptr || is_write_mark(*existing) || state.command_version < kFirstSessionCommandVersion)
+    return;
+  pb::LeaseMark mark = *existing;
+  pb::AccessTimeChange& change = *mark.mutable_unsent_access_time();
+  change.set_inode_id(attributes.inode_id());
+  change.set_version(get_inode_version(attributes));
+  change.set_access_time(attributes.access_time());
   state.leases.put(key, mark);
 }
 

@@ -13,6 +13,9 @@ namespace shoal {
 // The key of the mark that covers all attributes of a directory, but for the reported times of a wide one.
 std::string make_directory_attributes_key(InodeId directory_id);
 
+// The same for any inode.
+std::string make_attributes_key(const pb::Attributes& attributes);
+
 // Returns the keys whose leases must end before `request` runs.
 absl::InlinedVector<std::string, 2> find_conflicting_marks(const SetState& state,
                                                            const pb::SetRequest& request,
@@ -25,6 +28,8 @@ void mark_record(SetState& state, const pb::MarkRecord& request);
 void remove_revoked_marks(SetState& state, const pb::SetCommand& command);
 // For a change of the inode that cannot wait for a recall. Its leader, or any later one, recalls afterwards.
 void outdate_read_mark(SetState& state, InodeId inode_id);
+// For a new access time, which recalls no lease. Its leader, or any later one, sends it to the holders.
+void record_unsent_access_time(SetState& state, const pb::Attributes& attributes);
 // Returns the epoch of the slot of `key`, which is that of an entry or an inode.
 std::uint64_t get_slot_epoch(const SetState& state, const std::string& key);
 

@@ -8,9 +8,10 @@ With --control the second restart is omitted.
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import IS_CONTROL, Cluster, log, require_within, run_test
+from harness import IS_CONTROL, Cluster, log, require_timing, require_within, run_test
 
 PROXY_WAIT = 4.8
+SHARING_CLIENT_COUNT = 4
 # The elapsed time is logged every 0.25 s, and the client retries after the outage with a backoff.
 ALLOWANCE = 2
 
@@ -19,8 +20,8 @@ def check_promise():
     cluster = Cluster(request_timeout="60s")
     cluster.create_volume(6)
     owner_id = cluster.locate_path("/")["inode"]["set_id"]
-    clients = [cluster.connect_client(raises_errors=True) for _ in range(2)]
-    for client in clients * 30:
+    clients = [cluster.connect_client(raises_errors=True) for _ in range(SHARING_CLIENT_COUNT)]
+    for client in clients * 15:
         client.stat_path("/")
         time.sleep(0.05)
     owner_names = cluster.list_members(owner_id)
@@ -39,6 +40,7 @@ def check_promise():
     start_time = time.monotonic()
     change = ThreadPoolExecutor(1).submit(clients[0].publish_file, "/file")
     time.sleep(3)
+    require_timing(not change.done(), "the create did not wait for the failed proxy")
     restart_time, election_count = time.monotonic(), count_elections()
     if not IS_CONTROL:
         restart_owner()

@@ -14,6 +14,10 @@ POLL_PERIOD_SECONDS = 2.5
 def test_relay_count():
     cluster = Cluster()
     cluster.create_volume(SERVER_COUNT)
+
+    def count_relays():
+        return cluster.get_counters()["request_counts"].get("relay_move", 0)
+
     owner, poller, *other_pollers = (cluster.mount_volume(f"m{index}") for index in range(MOUNT_COUNT))
     os.mkdir(f"{owner}/task")
     os.chdir(f"{poller}/task")
@@ -25,11 +29,12 @@ def test_relay_count():
         assert os.getcwd() == f"{poller}/finished"
     finally:
         os.chdir("/")
+    rename_count = count_relays()
     os.rmdir(f"{owner}/finished")
-    relay_count = cluster.get_counters()["request_counts"].get("relay_move", 0)
-    log(f"relay_count={relay_count}")
-    assert relay_count > 0, "the directory was not shared"
-    return relay_count > 2 * MOUNT_COUNT and f"relay_count={relay_count} for one rename and one removal"
+    removal_count = count_relays() - rename_count
+    log(description := f"rename_count={rename_count} removal_count={removal_count}")
+    assert cluster.get_counters()["request_counts"].get("proxy_read") and rename_count, "the directory was not shared"
+    return max(rename_count, removal_count) > MOUNT_COUNT and description
 
 
 run_test(test_relay_count)

@@ -1,10 +1,11 @@
-"""One mount renames directories that a stopped mount has read through its lease proxy.
+"""One mount renames directories that a stopped mount has leased: from their owners, or with --shared from its proxy.
 
 Each announcer may wait for that mount once, but not in every rename. With --control the mount keeps running.
 """
-# Properties: seconds=25 timeout=200
+# Properties: seconds=25 timeout=200 variant=shared
 import os
 import signal
+import sys
 import time
 
 from harness import IS_CONTROL, LocalCluster, log, run_test
@@ -16,12 +17,14 @@ ACKNOWLEDGEMENT_TIMEOUT = 1
 def test_renames():
     cluster = LocalCluster(9)
     renaming, reading = cluster.add_mount(), cluster.add_mount()
+    other_readers = [cluster.add_mount() for _ in range(3 * ("--shared" in sys.argv))]
     for index in range(DIRECTORY_COUNT):
         os.makedirs(f"{renaming.path}/jobs/{index}/output")
     deadline = time.monotonic() + 12
     while time.monotonic() < deadline:
         for index in range(DIRECTORY_COUNT):
-            os.stat(f"{reading.path}/jobs/{index}/output")
+            for mount in (*other_readers, reading):
+                os.stat(f"{mount.path}/jobs/{index}/output")
         time.sleep(0.1)
     if not IS_CONTROL:
         os.kill(reading.process_id, signal.SIGSTOP)

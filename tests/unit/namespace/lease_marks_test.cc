@@ -52,6 +52,13 @@ TEST_F(LeaseMarksTest, RevocationFromBeforeAMoveKeepsTheMark) {
   EXPECT_EQ(find_mark(), nullptr);
 }
 
+// Without the lifetime, the leader would forget that the holder may have the file open.
+TEST_F(LeaseMarksTest, MarkOfEarlierFormatGetsTheLifetime) {
+  add_mark(4, "client_ids: 7 term_ms: 580");
+  add_mark(kCommandVersion, "holders { proxy_set_id: 1 session_id: 8 } lifetime_ms: 9000");
+  EXPECT_EQ(find_mark()->lifetime_ms(), 9000);
+}
+
 TEST_F(LeaseMarksTest, RevocationOfEarlierFormatHasNoEpoch) {
   add_mark(4, "client_ids: 7 term_ms: 580");
   revoke_mark(std::nullopt);
