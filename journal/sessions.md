@@ -1,0 +1,91 @@
+# One session for each client
+
+[The specification](specifications/caching.md#sessions) has the rules. [Watches under sessions](watches-under-sessions.md) is the planned next step.
+Figures are measured (M, one run each on a heavily loaded machine, so only counts matter) or computed (C).
+
+## The problem
+
+In [the run on 12,000 mounts](full-size-0.5.0.md), growth stalled calls for 44 s, and the mounts' reactions kept one slow leader saturated. A client had a session with each grantor, and each
+change of leader or owner ended that grantor's leases. Moving 11% of the slots caused 119 acknowledgements for each mount (M), or 1.4 million. A new proxy leader got up to 146,000 a second.
+A failover or move then cost each mount 27 or 24 reads to refill its cache (M).
+
+A trace of `scripts/scale.sh request-mix` on release 0.5.0 gave these requests for each publish (M). Rates are for each mount.
+
+| Requests | Cause | 1/s, cold | 17/s, cold | 17/s, warm |
+|---|---|--:|--:|--:|
+| Changes, polls, reads | Workload | 3.97 | 4.01 | 4.03 |
+| Renames across sets | Random temporary names | 1.12 | 1.30 | 1.30 |
+| Lookup before a create | Kernel | 0.93 | 1.00 | 1.00 |
+| First use of a path | Short run | 7.60 | 3.23 | 0.28 |
+| Directory times | A bug, and the design | 2.57 | 3.94 | 3.71 |
+| Task directories, recalls | Design | 0.95 | 1.02 | 0.97 |
+| File attributes | Design | 0.57 | 0.64 | 0.57 |
+| Renewals, heartbeats | Design; fixed rate | 2.99 | 1.05 | 0.96 |
+| **All** | | **20.7** | **16.2** | **12.9** |
+
+**Wrong guess:** that expiring leases dominate. At 17 publishes a second, renewing paths cost about 0.1 requests. The session's value is what it removes from moves and failovers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Defer the recalls of moved slots until a change needs them | Growth's peak of acknowledgements fell from 11,391 to 205 a second (M, 96 mounts). The leases still end, and the refill remains. Not merged |
+| Keep moved leases, without coverage by slot | 3 wrong answers in one growth (M) |
+| A session of minutes | A dead mount blocks a writer for minutes |
+| Lazy invalidation, or a namespace replicated to all servers | Each call must reach a server, and every set would get 5,000 `rmdir` a second (C) |
+| Clients that serve each other | They would have to trust each other |
+| **One session at a proxy, marks that name (proxy, session), coverage by slot** | Chosen |
+
+## What it gains by itself
+
+Two trees (M), which both have the kernel walks and the same directory times. Only the later one has the session, and also [small files in lookups](small-file-reads.md). All runs have 8 sets. Cells are before and after.
+
+| Requests for each publish | 24 mounts at 17/s, warm | 48 at 4/s, growth by one set | 60 at 1/s, cold |
+|---|--:|--:|--:|
+| `lookup`, `get_attributes`, `get_permissions` | 3.57, 2.92 | 3.63, 3.11 | 6.54, 6.63 |
+| `proxy_read` | 0.43, 0.31 | 1.71, 0.62 | 7.93, 6.94 |
+| `read_chunk` | 0.24, 0.05 | 0.28, 0.06 | 0.28, 0.13 |
+| `release_read_lease`, then `renew_session` | 0.11, 0.22 | 0.61, 0.69 | 0.25, 1.19 |
+| `recall_read_lease` | 0.05, 0.12 | 0.31, 0.29 | 0.28, 0.57 |
+| `renew_leases` and `renew_coverage` | 0.24, 0.28 | 0.69, 0.81 | 1.33, 1.95 |
+| **All** | **9.96, 9.18** | **13.15, 11.46** | **23.0, 23.9** |
+
+The `read_chunk` row and part of the first are the small files' gain. So the session's own is at most 0.6 and 1.5, and cold, slow mounts lose at least 1.0.
+The loss is mostly coverage. A proxy renews it at every set, and not only where it has leases. That is a fixed 68 requests a second with 8 sets, and 3,400 with 133 (C), or 0.06 for each of 60,000 publishes.
+No full-size run has measured the stalls of growth. In the simulator, a failover, a handover and a drain of the owner end no lease and send no recall (`leases-across-*`).
+
+Creating, listing, copying and removing a tree of 320 directories took about as many requests as before. The fourth `ls -lR` fell from 485 to 382, and the `rm -rf` after it rose from 3,419 to 3,612.
+
+## Where the code differs from the first design
+
+| First design | Built | Why |
+|---|---|---|
+| One log for each proxy, of key hashes | One log for each session, with only its own keys | At the target a proxy appends 110 entries a second (C). Every mount would run its hooks for all of them, and an idle one would fetch up to 0.5 MiB |
+| One term of 0.75 s | The former 0.58 s and 1.25 s, from one renewal | The documented 0.7 s for a dead client stays, and a proxy's lease can still replace a watch |
+| An owner refuses coverage while a recall is 1.5 s overdue | The renewal's reply carries the recall | The wait never grows, and it needs no timeout |
+| A coverage term that each leader computes | It is logged, and moves with the slots | A successor with an older layout would wait for less than its predecessor had granted |
+| Delete the logged silences of proxies | Kept | Without them, failovers restart a change's wait without limit. A new leader recalls such marks before its first renewal, which keeps the silence true |
+| Delete `sharing_detector` | Kept, without "one client reads it again" | Marks see only clients that ask for a lease. 12,000 mounts that each read a file once would never share it |
+| No lease has a lifetime | An owner's lease on a file has 9 s | The owner must know who may have opened a file. Without a bound, each leased file would keep its space for the whole grace period |
+| A lease in the entry of a `mkdir` | At the second use, which waits for the mark | `tar x` would pay a recall for each directory that it later changes |
+
+## What failed
+
+- **Leases that survive a failover need logged invalidations.** The former design could recall in the background, since a new leader ended all leases anyway. The expiry of a lock, which raises a file's epoch, now sets `is_outdated` in the mark.
+- I saw that for access times too, and accepted it as the loss of a reply. It was a wrong answer without a fault: 144 of 400 directories kept their old time for good, because of a queue's limit (`directory-keeps-old-access-time`).
+  Recalling instead would send every mount that has a library open to its owner once a day. So the time is now an entry of the log, and the mark has it until all proxies do.
+- `revoke` prevented grants only if the key already had a mark. A mark that was being logged beside the end of a share lease gave a lease with outdated times, again for good (`first-lease-hides-change-of-wide-directory`).
+  Both had been hidden by lifetimes. A model that had not written the code found both within minutes, after all simulator scenarios had passed.
+- The simulator's transport reported every connection as closed, so skipping the closed ones first dropped all announcements of moves there.
+- With `RefuseGrantDuringChange` disabled, 400 seeds passed: logging the silence recalled the new grants. The scenario needs a wait of under 250 ms.
+
+## The model
+
+`scripts/session-model/check_model.py` has the rules, and those of the next step. [That entry](watches-under-sessions.md#the-model) has its results.
+Three rules have no switch in the simulator, which cannot reach their races in a directed scenario. `SessionLeasesTest` covers the order of epochs, `LeaseMarksTest` a revocation across two moves, and `proxy-cache-across-recovery` the end of coverage at a recovery.
+
+## What stands in the way
+
+- A client's own change of a directory goes from the owner to the proxy, to that client and back: 0.2 requests for a publish. The client could end the lease before it sends the change, as it does for short leases.
+- A set that is down now also delays changes of its clients' private directories, once, by up to 1.2 coverage terms.
+- A planned handover of a proxy empties its clients' caches. Its sessions could be passed on with the file uses.
