@@ -8,12 +8,12 @@ On one machine they cost 7.6 of a publish's 23.1 kernel requests, each with a re
 
 Exact times must ask every set that may have changed the directory: without synchronized clocks, a set cannot tell a change just before a `stat` from one just after it.
 
-## Options that were not built
+## Other options
 
 | Option | Result |
 |---|---|
 | Times may lag by 0.4 s | It saves 24% of the mounts' CPU time (measured with a prototype), but Python's importer and `git` would miss an acknowledged change |
-| Eight collector sets poll for all waiting directories, 10 times a second | Exact, with at most 80 polls a second at a leader. But a `stat` waits up to 0.1 s and for the slowest set, and each walk still needs a look at its caller |
+| Eight collector sets poll for all waiting directories, 10 times a second (a [prototype](#collectors) exists) | Exact, with at most 80 polls a second at a leader. But a `stat` waits up to 0.1 s and for the slowest set, and each walk still needs a look at its caller |
 | The home logs a bound 0.4 s ahead, and sets need a permit to change the directory before it | No clock is compared. But each step of the bound makes every mount read it again, and each set asks for a permit: two more requests for a publish at 5 publishes a second and mount. A failover of the home stops all writers |
 | Each change sets the time 0.4 s ahead, so whoever knows a recent change can answer | Final at once, and needs no state. But a mount still needs one request for each directory and 0.4 s |
 | The home samples the sets to learn whether the directory is still changing | With 133 sets and 10 changes a second, 40 requests for each change |
@@ -27,9 +27,9 @@ Server requests for a publish in that test: 12 sets, 6 mounts, 8 directories, on
 | Design | Commit | Plain | With `os.makedirs` | Invisible callers | Wrong answers |
 |---|---|--:|--:|--:|---|
 | 0.5.0 | | 5 | 27 | 88 to 96 | None |
-| Running ahead | 6e64eef7 | 10.0 | | 21.8 | Lasting; see below |
-| Stepping back | "Store no reported time of a busy wide directory" | 7.6, 9.6 | 10.3 or 11.6 | 10.3 or 11.6 | The times go back once |
-| **Exact** | The next one | 5.8, 6.5 | 22.2 | 88.1 | None known |
+| Running ahead | 6e64eef7 | 10.0 | Not recorded | 21.8 | Lasting; see below |
+| Stepping back | 9b0c3813 | 7.6, 9.6 | 10.3 or 11.6 | 10.3 or 11.6 | The times go back once |
+| **Exact** | 085de78f | 5.8, 6.5 | 22.2 | 88.1 | None known |
 
 The first two cost more in the plain case, because frequent walks made a directory busy, and at 4 changes a second it kept leaving that state.
 
@@ -65,3 +65,15 @@ It was rejected because times must not go back. One defect is known: with a set'
 - **Short leases lead to polls.** An acquisition delays writers and makes every set attach again, so its delay doubles while the leases last under 1 s. That replaces the sets' lists of recent writers.
 - **The home orders `utimensat`** by holding the lease during it, instead of two polls by the client.
 - **A sole writer needs no term.** If its set is down at the recall, the next acquisition adds 1 µs.
+
+## Collectors
+
+A home sends at most 8,000 polls a second, but every home can do so, so a set can also get that many. A prototype bounds that by 80 a second. It is not in the product: only the simulator has run it.
+
+The home keeps its two rounds, and sends each to the owner of one of 8 slots, chosen by the directory's id. That set polls all share holders for all waiting directories in one request, at most 10 times a second.
+After a pause it starts two polls at once, so a lone `stat` does not wait for the period.
+
+In the simulator, with 3 sets and 100 directories that each alternate a create and a `stat`, 8,000 to 10,500 calls in 10 s caused 303 to 309 polls of a set (3 seeds). The scenarios of directory times pass with 8 seeds each.
+The polls without collectors were not counted in that scenario.
+
+Its costs, by reasoning: under load a `stat` waits for two periods, as does each permission check of an invisible caller. An undecided intent in one directory delays the others in its poll.
