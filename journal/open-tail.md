@@ -86,7 +86,8 @@ On tmpfs, the prototype's limits were these. Removing the pacer, or 8 stream thr
 | Revoke a silent holder's lease only on a conflict | A conflict needs a grace period for a holder that has just returned, and that cost 4.8 s for each file of a dead host. A revocation loses no write any more, so every set revokes after 12 s. The price: a read between a writer's return and its save gets `EIO` |
 | A snapshot's reader treats every tail as incomplete | A backup would fail whenever a job writes. The revocation marks the tail as abandoned, and only that counts. That was too weak: a backup directly after a killed mount's job saved the short file. The reader now also asks the live inode, and refuses the file if the same tail was abandoned without another commit |
 | A backup may fail on an incomplete file | One killed `shoal cp` stopped all backups of its project. A run now saves the other files, and then reports it |
-| Only the writer's own `fsync` reports content as saved | So do `syncfs`, `RWF_DSYNC` and another client's write with its `fsync`; each now ends the buffering of that file. The `fsync` of an incomplete file succeeded too, and now fails. An `fsync` on another mount that has written nothing sends no request, and remains unseen |
+| Only the writer's own `fsync` reports content as saved | So do `syncfs`, `RWF_DSYNC` and another client's write with its `fsync`; each now ends the buffering of that file. The `fsync` of an incomplete file succeeded too, and now fails. An `fsync` on another mount that has written nothing sends no request, and remains unseen. So does `sync` through the barrier, which looks like the kernel's periodic writeback |
+| `sync` may time out | The barrier was then disarmed, and a repeated `syncfs` succeeded with unsaved writes. Both now wait without a limit |
 | Whoever finds a file empty has created it | Jobs share a log that was created empty, and a paused one made it unreadable. `O_APPEND` now needs a create or truncation on that mount |
 | An incomplete file is a fault of `fsck` | Every dead client host would make the volume unclean and fail a repair. It is listed, but not counted |
 | Gather a split call to its end before buffering it | It kept a crash from leaving part of a call. Such a file no longer opens, so calls of any length and of untraceable callers are now buffered in parts |

@@ -216,7 +216,9 @@ bool uses_incomplete_file(const Call& call, const Call& fault, const CallList& c
     return false;
   bool has_unsynced_write = false;
   for (const Call* other : calls) {
-    if (other->client != fault.client || other->object != call.object || precedes(fault, *other)) continue;
+    if (other->client != fault.client || other->object != call.object) continue;
+    if (other->operation == "msync") return false;  // Stores to a mapping open no tail.
+    if (precedes(fault, *other)) continue;
     if (other->operation == "write") has_unsynced_write = true;
     if ((other->operation == "fsync" || other->operation == "close") && precedes(*other, fault))
       has_unsynced_write = false;

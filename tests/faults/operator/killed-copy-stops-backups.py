@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from harness import IS_CONTROL, MIB, SHOAL, TEST_DIRECTORY, Cluster, log, require_timing, run_test, write_file
-from harness.backup import run_backup
+from harness.backup import BACKUP_DIRECTORY, get_latest_generation, run_backup
 
 
 def check_promise():
@@ -28,7 +28,10 @@ def check_promise():
     time.sleep(15)
     log(os.listdir(root))
     exit_code = run_backup(cluster)
-    return exit_code != 0 and f"the backup exited with {exit_code}"
+    if not os.path.exists(BACKUP_DIRECTORY + "/latest") or not os.path.exists(get_latest_generation() + "/result"):
+        return f"the backup exited with {exit_code}, and has not saved the complete file"
+    is_partial = sorted(os.listdir(get_latest_generation())) != sorted(os.listdir(root))
+    return exit_code != is_partial and f"the backup exited with {exit_code}, and {is_partial=}"
 
 
 run_test(check_promise)
