@@ -107,6 +107,8 @@ The busiest server's loop is at 92%. The mount's profile is flat apart from wake
 | A young directory's entry is worth caching | `mkdir`, one file and `rename` left an entry in the busy destination, for which each walk there waited | It needs 16 walks, and a rename or `rmdir` queues its notification at once |
 | A short lease covers an entry until its recall | The server does keep it after its holder's own change, but sends no recall for that change | An own rename or `rmdir` ends the entry's lease |
 | A caller that is runnable soon resumes | One under `SCHED_IDLE` on a busy CPU delayed every walk through the parent of a renamed directory by up to 5.6 s | An own thread's failed revalidation unhashes that dentry, which takes no lock. The same test then saw at most 0.5 s |
+| A move can wait for every entry timeout | That starved caller then left `getcwd` with `ENOENT` for up to 6 s | The move copies the entry to the new name instead. The error lasts at most 0.4 s in that load, against 0.3 s in 0.5.0 |
+| A grant can check its whole path | Creating 16,400 nested directories took over 600 s instead of under 40 | No grant beyond 64 levels |
 | No process enters a directory without a request | A `chdir` under a grant, just after the periodic scan, was never found on an idle mount | The scan repeats while grants exist |
 | A guard can have 512 slots | `fs.aio-max-nr` then admits 127 mounts | 16 events, which grow to 64 and 256 |
 | The flag alone proves that the guard covers a reply | The process can stop between the check of the lease and the read of the flag | The clock is read after the flag |

@@ -229,7 +229,7 @@ File content has [its own rules](../../docs/page-cache.md).
 4. The kernel checks the parent's permissions before it uses an entry. The mount answers that check only after each cached entry has been leased, fetched or expired.
 
 Nothing is cached under root squash, or while the mount [moves a directory](posix.md#moved-directories). No entry is cached in a directory that a caller outside the mount's pid
-namespace has used. A mount has at most 253 grants. A directory has at most 512 cached entries, and gets no new one for 5 s after the mount has renamed or removed a subdirectory.
+namespace has used. A mount has at most 253 grants, and none for a directory over 64 levels deep. A directory has at most 512 cached entries, and gets no new one for 5 s after the mount has renamed or removed a subdirectory.
 In its first second, a directory's entry is not cached if other clients are changing the parent, and only after 16 walks if this mount is.
 
 ### Renames that race
@@ -246,7 +246,7 @@ to rule out a rename in progress.
 |---|---|
 | A caller outside the mount's pid namespace finds a file that another client has renamed, while a change holds the directory's lock or the mount's root has no path | The kernel repeats the call. An `O_PATH` descriptor from that lookup gives `ESTALE`, and so can `inotify_add_watch` and a path with two such components |
 | A cached directory is renamed or removed, or its permissions change, while another local call holds its parent's lock | That call waits up to 0.4 s. Entries in the parent are then not cached for 5 s |
-| A caller gets no CPU after the reply with a directory's entry timeout, and another client renames or removes that directory | After 50 ms the mount unhashes the dentry, and other calls in the parent continue. The new name, and the mount's moves of directories, wait for that caller |
-| The same, if the directory's owner or mode changes instead, mount points are below it, or this mount renames it | Calls in the parent wait for that caller |
+| A caller gets no CPU after the reply with a directory's entry timeout, and another client renames or removes that directory | After 50 ms the mount unhashes the dentry, or moves it, and other calls in the parent continue. A lookup of the new name before that move waits for the caller |
+| The same, if the directory's owner or mode changes instead, or this mount renames it | Calls in the parent wait for that caller |
 | Two clients make the same rename with `RENAME_NOREPLACE` | The loser gets `ENOENT` or `EEXIST` |
 | A lookup of a name overlaps an `open` that creates it | `/proc/PID/fd` can show the file as deleted. That is rare if the mount may trace its callers |
