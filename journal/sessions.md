@@ -82,7 +82,8 @@ Creating, listing, copying and removing a tree of 320 directories took about as 
 ## The model
 
 `scripts/session-model/check_model.py` has the rules, and those of the next step. [That entry](watches-under-sessions.md#the-model) has its results.
-Three rules have no switch in the simulator, which cannot reach their races in a directed scenario. `SessionLeasesTest` covers the order of epochs, `LeaseMarksTest` a revocation across two moves, and `proxy-cache-across-recovery` the end of coverage at a recovery.
+Three rules have no switch in the simulator. `SessionLeasesTest` fails without the order of epochs, and `LeaseMarksTest` without the check of a revocation's slot epoch.
+No test fails without the end of coverage at a recovery: `proxy-cache-across-recovery` passes either way, with 3 and with 65 sets, probably because the coverage expires during the fence.
 
 ## What stands in the way
 
