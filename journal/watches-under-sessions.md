@@ -1,6 +1,6 @@
 # Watches and exclusive leases under the session
 
-**A design. Only its model is built.** It continues [sessions](sessions.md), whose rules O1 to R1 it uses unchanged.
+**A design. Only its model is built.** The branch `session-step7` adds `SessionTable::report_silence` and its tests. It continues [sessions](sessions.md), whose rules O1 to R1 it uses unchanged.
 
 ## The problem
 
@@ -73,5 +73,12 @@ It omits page permits, unlogged watches, the holder's release, the kernel's dela
 | 3. Notifications and recalls of permits through the log (W1 to W3), after question 1 | `heartbeat_relay`, `heartbeat_sender`, most of `file_watch_renewals` and `watch_table` |
 | 4. Handles | `renew_handles`, `deferred_renewal` |
 | 5. Pushes only from the proxy | `holder_connections` and the announcements to followers, but for the proxy's own set |
+
+Step 1 continues with these changes:
+
+1. An operation `report_silence {session_id, inode_id}` from an owner to a proxy. It confirms the leadership, calls `SessionTable::report_silence`, and returns the remaining time, after which the owner asks again.
+2. `LeaseRecord.proxy_set_id`, from `LeaseRequest.session_proxy_set_id` of the create or write that obtains the lease. Mutations do not carry that field yet. The record's `write_sequence` can order bindings.
+3. A client with a write lease renews its session every second, and binds the lease again in a recall hook.
+4. `WriteLeaseRecaller` revokes after the report, or after the proxy's expiry in `CoverageLedger` and the timeout.
 
 Each step needs a `SafetyRule` and a directed scenario for each of its rules, as `tests/simulation/session_scenarios.cc` has.
