@@ -87,6 +87,7 @@ On tmpfs, the prototype's limits were these. Removing the pacer, or 8 stream thr
 | A snapshot's reader treats every tail as incomplete | A backup would fail whenever a job writes. The revocation marks the tail as abandoned, and only that counts. That was too weak: a backup directly after a killed mount's job saved the short file. The reader now also asks the live inode, and refuses the file if the same tail was abandoned without another commit |
 | A backup may fail on an incomplete file | One killed `shoal cp` stopped all backups of its project. A run now saves the other files, and then reports it |
 | Only the writer's own `fsync` reports content as saved | So do `syncfs`, `RWF_DSYNC` and another client's write with its `fsync`; each now ends the buffering of that file. The `fsync` of an incomplete file succeeded too, and now fails. An `fsync` on another mount that has written nothing sends no request, and remains unseen. So does `sync` through the barrier, which looks like the kernel's periodic writeback |
+| A simulated burst that never buffers has a tail without a known lease | Closing such tails changed nothing. A partition had dropped the renewal of the watch, and the client wrote through until that request timed out |
 | `sync` may time out | The barrier was then disarmed, and a repeated `syncfs` succeeded with unsaved writes. Both now wait without a limit |
 | Whoever finds a file empty has created it | Jobs share a log that was created empty, and a paused one made it unreadable. `O_APPEND` now needs a create or truncation on that mount |
 | An incomplete file is a fault of `fsck` | Every dead client host would make the volume unclean and fail a repair. It is listed, but not counted |

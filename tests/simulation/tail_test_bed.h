@@ -41,13 +41,15 @@ class TailTestBed : public TestBed {
   [[nodiscard]] bool has_buffered_writes() const {
     return writer.client.get_write_queue(inode_id)->has_writes();
   }
-  // Returns with a write that has just been buffered.
+  // Returns with a write that has just been buffered. A partition can have dropped the renewal of the watch,
+  // and the client writes through until that request has timed out.
   void buffer_record() {
-    for (int index = 0; index < 2000; ++index) {
+    for (const Duration deadline = get_simulation().now() + 2 * kWriterTimeout;
+         get_simulation().now() < deadline;) {
       const Duration start_time = get_simulation().now();
       write_record(10);
       if (get_simulation().now() == start_time && has_buffered_writes()) return;
-      get_simulation().run_for(10ms);
+      get_simulation().run_for(100ms);
     }
     fail_scenario("no write was buffered");
   }

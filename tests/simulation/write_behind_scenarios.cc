@@ -86,7 +86,10 @@ void run_streamed_writes(Simulation& simulation) {
 
   const std::size_t synced_size = test_bed.expected.size();
   continuation_count = 0;
-  for (int index = 0; index < 100 && continuation_count < 2; ++index) test_bed.write_record(700'001);
+  for (int index = 0; index < 100 && continuation_count < 2; ++index) {
+    test_bed.write_record(700'001);
+    simulation.run_for(5ms);  // Buffering takes no time.
+  }
   expect_true(continuation_count >= 2, "no publication kept its epoch");
   simulation.run_for(simulation.get_random().generate_duration(0ms, 20ms));
   simulation.get_network().isolate("writer");
