@@ -98,7 +98,7 @@ A child's `exec` closes the descriptors that it has inherited, which closes the 
 
 ## Overwrites
 
-Buffered overwrites were built and reverted; the commit "Buffer the overwrites of a new file" has the code. A tail with `has_overwrites` covered bytes below the end, and close ranges were saved as one write after a read of the gaps.
+Buffered overwrites were built and reverted; the commit "Buffer the overwrites of a new file" has the code, and the fields `has_overwrites` are unused since. A tail with `has_overwrites` covered bytes below the end, and close ranges were saved as one write after a read of the gaps.
 1,000 random writes of 100 bytes to a file of 2 MiB then took 46 requests, and 1,000 blocks of a preallocated file 33. An independent test found two faults:
 
 - Overwrites were saved after later appends. A snapshot of a loop of `pwrite` to a header and an append had 1,787 records, but a header that said 1,775. A snapshot must be a prefix of the calls, and merging in order needs one commit for many ranges on several sets.
