@@ -117,5 +117,7 @@ have exactly that length, and a concurrent reader can then see the file end with
 | One commit for an unbuffered write beyond the first MiB | The bytes and the size are on different sets. Keeping the append's epoch would give two. One needs the file's last bytes in the inode's set |
 | Buffering beside a remote `tail -F` | Its open descriptor holds a watch, which excludes the write lease. Polling by name is buffered |
 | Content and attributes of a small file in one closing commit | An unsafe patch halved `tar x` of 400 files, from 2.4 s to 1.17 s. The create would have to open the tail, and others' permission checks to recall its lease |
+| A lasting verdict for a snapshot within 12 s of a writer's death | The live inode is its only evidence, and a rewrite removes that (`rerun-makes-short-snapshot-readable`). The revocation should also mark the inode's retained version that has the same tail and `end`: no commit of the writer followed that version. Replicas and moves must then agree on a change of a past version |
+| Ending the buffering at another mount's `fsync` | A descriptor that has written nothing sends no request. It would need a mutation that notifies the watchers without changing the inode |
 | Deferred creates | They gave the main job 12% to 16%. A logged lease on the name costs the commit that it saves, and an unlogged one lets two `O_EXCL` creates succeed after a pause |
 | Chunk traffic off the leader's event loop | It is the limit of streams, with the disk |

@@ -1,9 +1,10 @@
 """Content that was reported as saved must stay readable when its creator's mount dies in a later burst.
 
 The report comes from syncfs, from a write with RWF_DSYNC, or from another mount's own write and fsync
-in a preallocated file. With --control, the creator also calls fsync.
+in a preallocated file. With --remote-fsync, it comes from the fsync of another mount that has written nothing.
+With --control, the creator also calls fsync.
 """
-# Properties: seconds=40
+# Properties: seconds=40 variant=remote-fsync
 import subprocess
 import sys
 
@@ -21,10 +22,11 @@ if name == "syncfs":
 elif name == "rwf-dsync":
     os.pwritev(descriptor, [block], -1, os.RWF_DSYNC)
 else:
-    os.ftruncate(descriptor, 2 * len(block))
-    os.lseek(descriptor, 0, os.SEEK_END)
     other = os.open(f"{other_root}/{name}", os.O_WRONLY)
-    os.pwrite(other, block, len(block))
+    if name == "remote-write":
+        os.ftruncate(descriptor, 2 * len(block))
+        os.lseek(descriptor, 0, os.SEEK_END)
+        os.pwrite(other, block, len(block))
     os.fsync(other)
     os.close(other)
 if is_control == "True":
@@ -34,7 +36,7 @@ for _ in range(3):
     os.write(descriptor, block)
 os.kill(int(mount_id), 9)
 """
-NAMES = "syncfs", "rwf-dsync", "remote-write"
+NAMES = ["remote-fsync"] if "--remote-fsync" in sys.argv else ["syncfs", "rwf-dsync", "remote-write"]
 
 
 def check_promise():
