@@ -68,7 +68,7 @@ It was rejected because times must not go back. One defect is known: with a set'
 
 ## Collectors
 
-A home sends at most 8,000 polls a second, but every home can do so, so a set can also get that many. A prototype bounds that by 80 a second. It is not in the product: only the simulator has run it.
+A home sends at most 8,000 polls a second, but every home can do so, so a set can also get that many. A prototype, "Poll the shares of busy wide directories through eight collectors", bounds that by 80 a second. It is not in the product: only the simulator has run it.
 
 The home keeps its two rounds, and sends each to the owner of one of 8 slots, chosen by the directory's id. That set polls all share holders for all waiting directories in one request, at most 10 times a second.
 After a pause it starts two polls at once, so a lone `stat` does not wait for the period.

@@ -51,7 +51,7 @@ The null file system discards writes in one thread.
 | 1 MiB | 109 | 129 | 582 | 3,990 |
 | 1 MiB, 16 streams | | | 453 | 6,960 |
 
-The finished design, as medians of three alternating runs and their ranges. The second column adds the larger buffers, which change only the streams, and the skipped inspection, which changes only the 8 KiB writes.
+The finished design, as medians of three alternating runs and their ranges. The second column adds the larger buffers, which change only the streams, and the [skipped inspection](#inspecting-the-caller), which changes only the 8 KiB writes and is not in the product.
 
 | | Buffer of 16 MiB, each caller inspected | 64 MiB for a file and 256 MiB in all, repeated blocks not inspected |
 |---|--:|--:|
@@ -107,8 +107,8 @@ Buffered overwrites were built and reverted; the commit "Buffer the overwrites o
 ## Inspecting the caller
 
 Only `/proc/TID/syscall` tells whether the kernel has split a call, and it shows nothing until the caller sleeps. A mount that polls for requests usually reads it too early, and waits.
-So within a burst it skips the inspection for a WRITE of the same thread and length as the last inspected call with one buffer. That is a guess. It is wrong only for a `writev` whose first 256 pages
-have exactly that length, and a concurrent reader can then see the file end within that call, as on ext4. Inspecting at the time of a recall instead would be exact, but must also cover local reads and every other close of the tail.
+"Inspect no caller for a repeated block of a burst" skipped the inspection for a WRITE of the same thread and length as the last inspected call with one buffer. That gained 8% to 14%, and was reverted because it is a guess. It is wrong for a `writev` whose first 256 pages
+have exactly that length, and a concurrent reader can then see the file end within that call, which release 0.5.0 excludes. Inspecting at the time of a recall instead would be exact, but must also cover local reads and every other close of the tail.
 
 ## Not built
 

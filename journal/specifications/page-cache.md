@@ -48,8 +48,6 @@ The kernel sends at most 256 pages in one request, and each iovec takes at least
 | Write at an offset | Atomic within each aligned MiB | Each part is atomic within each aligned MiB |
 | Append | Atomic up to 64 MiB, and contiguous beyond that | Contiguous, if it has one buffer, or is asynchronous and the mount may trace the caller. Up to Linux 6.12, only `O_DIRECT` makes it asynchronous |
 
-Within a burst, the mount does not inspect a part below 1,020 KiB that extends the file, if that thread's last inspected call had one buffer of exactly that length. It counts as a whole call.
-
 A contiguous append becomes visible in parts, and other appends wait until it has returned. Truncations wait for up to 2.5 s. If a write at an offset or `fallocate` extends the file meanwhile,
 or an append or truncation gets past it, as during a failover or a stall of 2 s, it ends with a short count or `EBUSY`. An append that directly follows an untraceable caller's append of over 1,020 KiB can get that `EBUSY` too.
 

@@ -55,8 +55,6 @@ struct OpenDescription {
   bool is_writable = false;
   bool is_released = false;  // The kernel sends RELEASE only after the writeback of the handle's mappings.
   bool has_unidentified_write = false;  // The call of the latest WRITE was asynchronous or untraceable.
-  // The thread and the length of the latest inspected call, if that had one buffer and one WRITE.
-  std::pair<pid_t, std::size_t> whole_call;
   WritebackErrors::Cursor error_cursor;
   std::shared_ptr<const void> execution;  // From CachedFile::start_execution.
   FilePositionGuard read_guard;

@@ -31,7 +31,6 @@ struct KernelWrite {
   bool is_in_page_cache = false;  // The kernel has copied the content to its pages.
   bool is_synchronous = false;    // O_SYNC or O_DSYNC, also for one call.
   bool may_buffer = false;
-  bool needs_buffer = false;  // Unless it is buffered, nothing is written, and the result is 0.
   MonotonicTime call_start_time;
 };
 
