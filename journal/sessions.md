@@ -1,7 +1,7 @@
 # One session for each client
 
 [The specification](specifications/caching.md#sessions) has the rules. [Watches under sessions](watches-under-sessions.md) is the planned next step.
-Figures are measured (M, one run each on a heavily loaded machine, so only counts matter) or computed (C).
+Figures are measured (M) or computed (C). Unless the text says otherwise, a measurement is one run on a loaded machine.
 
 ## The problem
 
@@ -38,20 +38,23 @@ A trace of `scripts/scale.sh request-mix` on release 0.5.0 gave these requests f
 
 ## What it gains by itself
 
-Two trees (M), which both have the kernel walks and the same directory times. Only the later one has the session, and also [small files in lookups](small-file-reads.md). All runs have 8 sets. Cells are before and after.
+`request-mix` with 8 sets and 30 projects, on the commits before and after the session, alternately and three times each on an idle machine (M). Cells are medians, or ranges.
 
-| Requests for each publish | 24 mounts at 17/s, warm | 48 at 4/s, growth by one set | 60 at 1/s, cold |
-|---|--:|--:|--:|
-| `lookup`, `get_attributes`, `get_permissions` | 3.57, 2.92 | 3.63, 3.11 | 6.54, 6.63 |
-| `proxy_read` | 0.43, 0.31 | 1.71, 0.62 | 7.93, 6.94 |
-| `read_chunk` | 0.24, 0.05 | 0.28, 0.06 | 0.28, 0.13 |
-| `release_read_lease`, then `renew_session` | 0.11, 0.22 | 0.61, 0.69 | 0.25, 1.19 |
-| `recall_read_lease` | 0.05, 0.12 | 0.31, 0.29 | 0.28, 0.57 |
-| `renew_leases` and `renew_coverage` | 0.24, 0.28 | 0.69, 0.81 | 1.33, 1.95 |
-| **All** | **9.96, 9.18** | **13.15, 11.46** | **23.0, 23.9** |
+| For each publish | 24 mounts at 17/s: before | After | 36 mounts at 4/s, growth by one set: before | After |
+|---|--:|--:|--:|--:|
+| `lookup`, `get_attributes`, `get_permissions` | 3.14 | 2.94 | 3.63 | 3.18 |
+| `proxy_read` | 0.46 | 0.32 | 2.05 | 0.99 |
+| `release_read_lease`, then `renew_session` | 0.11 | 0.21 | 0.77 | 0.63 |
+| `recall_read_lease` | 0.05 | 0.12 | 0.42 | 0.25 |
+| `renew_leases` and `renew_coverage` | 0.23 | 0.27 | 0.81 | 0.96 |
+| **All requests** | **9.33 to 9.66** | **9.12 to 9.25** | **13.2 to 14.0** | **11.9 to 12.4** |
+| Servers' CPU time, ms | 3.4 to 3.5 | 3.2 to 3.7 | 5.3 to 5.8 | 4.9 to 6.3 |
+| Longest stall, ms | 49 to 260 | 48 to 63 | 66 to 87 | 48 to 269 |
 
-The `read_chunk` row and part of the first are the small files' gain. So the session's own is at most 0.6 and 1.5, and cold, slow mounts lose at least 1.0.
-The loss is mostly coverage. A proxy renews it at every set, and not only where it has leases. That is a fixed 68 requests a second with 8 sets, and 3,400 with 133 (C), or 0.06 for each of 60,000 publishes.
+So it saves 0.2 requests in the steady state and 2 during growth. At this size it changes neither CPU time nor stalls measurably. My first comparison gave 0.8, because its older tree also lacked [small files in lookups](small-file-reads.md).
+In that comparison, 60 cold mounts at one publish a second got worse, from 23.0 to 23.9 (one run). That is mostly coverage, which a proxy renews at every set, and not only where it has leases.
+It is a fixed 68 requests a second with 8 sets, and 3,400 with 133 (C), or 0.06 for each of 60,000 publishes.
+
 No full-size run has measured the stalls of growth. In the simulator, a failover, a handover and a drain of the owner end no lease and send no recall (`leases-across-*`).
 
 Creating, listing, copying and removing a tree of 320 directories took about as many requests as before. The fourth `ls -lR` fell from 485 to 382, and the `rm -rf` after it rose from 3,419 to 3,612.
