@@ -1,6 +1,6 @@
 # Watches and exclusive leases under the session
 
-**A design. Only its model is built.** The branch `session-step7` adds `SessionTable::report_silence` and its tests. It continues [sessions](sessions.md), whose rules O1 to R1 it uses unchanged.
+**A design. Only its model is built.** The commit "Let a proxy report the silence of a session", which is in the history but not in the product, adds `SessionTable::report_silence` and its tests. It continues [sessions](sessions.md), whose rules O1 to R1 it uses unchanged.
 
 ## The problem
 
