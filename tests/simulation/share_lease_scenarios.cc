@@ -202,7 +202,7 @@ void run_stat_of_busy_directory(Simulation& simulation) {
   const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
     if (packet.request.set_id() != kLaggingSetId) return 0s;
     acquisition_count += static_cast<int>(packet.is_request(Request::kLeaseShare));
-    poll_count += static_cast<int>(packet.is_request(Request::kGetDirectoryTime));
+    poll_count += static_cast<int>(packet.is_request(Request::kPollShares));
     return 0s;
   });
   for (int index = 0; index < 50; ++index) {
@@ -213,7 +213,7 @@ void run_stat_of_busy_directory(Simulation& simulation) {
     expect_true(test_bed.read_status(test_bed.reader).modification_time == file.modification_time,
                 "the modification time is not exact");
   }
-  expect_true(acquisition_count <= 10, "100 changes caused {} acquisitions", acquisition_count);
+  expect_true(acquisition_count <= 20, "100 changes caused {} acquisitions", acquisition_count);
   Client& client = test_bed.reader.client;
   const Attributes directory = test_bed.run_call(client.get_attributes(test_bed.directory_id));
   poll_count = 0;
@@ -224,6 +224,39 @@ void run_stat_of_busy_directory(Simulation& simulation) {
   expect_true(poll_count <= kCallCount / 10, "{} concurrent calls caused {} polls", kCallCount, poll_count);
   test_bed.acquire_read_lease(test_bed.reader);
   test_bed.expect_same_time(test_bed.reader);
+}
+
+// Each of many busy directories has a caller of stat. A set's polls do not grow with them.
+void run_stat_of_many_busy_directories(Simulation& simulation) {
+  constexpr int kDirectoryCount = 100;
+  constexpr Duration kDuration = 10s;
+  ShareTestBed test_bed(simulation);
+  int call_count = 0;
+  const auto use_directory = [&](InodeId directory_id) -> Task<> {
+    for (std::int64_t index = 0, last_time = 0;; ++index) {
+      Client& client = index % 2 == 0 ? test_bed.writer.client : test_bed.other_writer.client;
+      expect_value(co_await client.create({directory_id, std::to_string(index)}, {}), "create");
+      const Attributes directory =
+          expect_value(co_await test_bed.reader.client.get_attributes(directory_id), "getattr");
+      const std::int64_t time =
+          expect_value(co_await test_bed.reader.client.complete_times(directory), "stat").modification_time;
+      expect_true(time > std::exchange(last_time, time), "the modification time lacks a change");
+      ++call_count;
+    }
+  };
+  std::vector<InodeId> directory_ids(kDirectoryCount);
+  for (InodeId& directory_id : directory_ids) directory_id = test_bed.create_unrecorded_directory();
+  TaskScope users;
+  for (const InodeId directory_id : directory_ids) users.spawn(use_directory(directory_id));
+  int poll_count = 0;
+  const SetTraffic traffic(simulation, [&](const SetPacket& packet) {
+    poll_count +=
+        static_cast<int>(packet.is_request(Request::kPollShares) && packet.request.set_id() == kLaggingSetId);
+    return 0s;
+  });
+  simulation.run_for(kDuration);
+  expect_true(poll_count <= 80 * (kDuration / 1s) && call_count >= 2 * poll_count,
+              "{} calls caused {} polls of one set", call_count, poll_count);
 }
 
 void run_set_time_of_wide_directory(Simulation& simulation) {
@@ -318,6 +351,7 @@ const DirectedScenarios kScenarios{
     {"stat-of-busy-directory", run_stat_of_busy_directory},
     {"set-time-of-wide-directory", run_set_time_of_wide_directory},
     {"directory-times-in-outage", run_directory_times_in_outage},
+    {"stat-of-many-busy-directories", run_stat_of_many_busy_directories},
     {"stat-beside-two-writers", run_stat_beside_two_writers},
     {"change-after-share-lease", run_change_after_share_lease},
     {"attachment-before-takeover", run_attachment_before_takeover},

@@ -2,23 +2,13 @@
 
 #include "base/common/safety_rule.h"
 #include "protocol/inode_version.h"
-#include "routing/share_holders.h"
+#include "server/directories/share_poller.h"
 #include "state/namespace/inodes.h"
 
 namespace shoal {
 namespace {
 
-constexpr Duration kMaxBurst = 100ms;
 constexpr std::size_t kMaxDirectCallCount = 2;  // For one poll.
-
-// Raises the clock of every share holder to `min_clock`. Each reply has that set's last change.
-Task<Result<std::vector<SetReply>>> poll_shares(Router& router, InodeId directory_id, Timestamp min_clock) {
-  router.observe_clock(min_clock);
-  pb::SetRequest request;
-  request.mutable_get_directory_time()->set_directory_id(directory_id);
-  request.mutable_get_directory_time()->set_timestamp(min_clock);
-  return call_share_holders(router, std::move(request));
-}
 
 }  // namespace
 
@@ -54,7 +44,6 @@ Task<Result<pb::SetResponse>> DirectoryTimeCollector::collect_times(InodeId dire
 Task<> DirectoryTimeCollector::serve_directory(InodeId directory_id) {
   Batch polled;
   while (!polled.calls.empty() || !next_batches_.at(directory_id).calls.empty()) {
-    co_await wait_for_poll_budget();
     Batch arrived = std::exchange(next_batches_.at(directory_id), {});
     const Status status = co_await run_poll(directory_id, polled, arrived);
     if (!status) {
@@ -70,31 +59,26 @@ Task<> DirectoryTimeCollector::serve_directory(InodeId directory_id) {
   next_batches_.erase(directory_id);
 }
 
-Task<> DirectoryTimeCollector::wait_for_poll_budget() {
-  const MonotonicTime now = context_.loop.now();
-  const MonotonicTime start_time = std::max(budget_time_, now - kMaxBurst);
-  budget_time_ = start_time + Duration(1s) * static_cast<int>(share_count_) / kMaxRequestsPerSecond;
-  if (start_time > now) co_await sleep_for(context_.loop, start_time - now);
-}
-
 Task<Status> DirectoryTimeCollector::run_poll(InodeId directory_id, Batch& polled, Batch& arrived) {
-  SHOAL_CO_ASSIGN(const std::vector<SetReply> replies,
-                  co_await poll_shares(context_.router, directory_id, polled.timestamp));
-  share_count_ = replies.size();
+  context_.router.observe_clock(polled.timestamp);
+  pb::SetRequest request;
+  request.mutable_get_directory_time()->set_directory_id(directory_id);
+  request.mutable_get_directory_time()->set_timestamp(polled.timestamp);
+  const SetReply reply =
+      co_await context_.router.call_slot(SharePoller::get_collector_slot(directory_id), std::move(request));
+  SHOAL_CO_TRY(reply.get_status());
   polled.answer_calls(polled.response);
   if (arrived.calls.empty()) co_return {};
 
   // This follows the poll, because a set may have removed its record after reporting it to the home.
   SHOAL_CO_ASSIGN(pb::Attributes attributes, co_await read_attributes(directory_id));
-  const pb::Decision last_change = find_last_change(replies);
+  const pb::Decision& last_change = reply.response.outcome().decision();
   arrived.timestamp = std::max(last_change.timestamp(), get_inode_version(attributes));
   *arrived.response.mutable_outcome()->mutable_attributes() = std::move(attributes);
   *arrived.response.mutable_outcome()->mutable_decision() = last_change;
-  arrived.response.set_is_shared(arrived.calls.size() > kMaxDirectCallCount ||
-                                 budget_time_ > context_.loop.now());
+  arrived.response.set_is_shared(arrived.calls.size() > kMaxDirectCallCount);
   share_leases_.record_poll(directory_id, arrived.timestamp);
-  const auto is_behind = [&](const SetReply& reply) { return reply.response.clock() < arrived.timestamp; };
-  if (std::ranges::none_of(replies, is_behind) || !is_enforced(SafetyRule::kRaiseShareClocks))
+  if (reply.response.min_share_clock() >= arrived.timestamp || !is_enforced(SafetyRule::kRaiseShareClocks))
     arrived.answer_calls(arrived.response);
   co_return {};
 }

@@ -15,8 +15,6 @@ namespace shoal {
 
 class DirectoryTimeCollector {
  public:
-  static constexpr int kMaxRequestsPerSecond = 8000;  // For all directories of this home.
-
   DirectoryTimeCollector(LeaderContext& context, RequestGate& gate, ShareLeases& share_leases)
       : context_(context), gate_(gate), share_leases_(share_leases) {}
 
@@ -36,15 +34,12 @@ class DirectoryTimeCollector {
   Task<> serve_directory(InodeId directory_id);
   // Answers `polled`, whose timestamp the clocks must reach, and gives `arrived` its response.
   Task<Status> run_poll(InodeId directory_id, Batch& polled, Batch& arrived);
-  Task<> wait_for_poll_budget();
   Task<Result<pb::Attributes>> read_attributes(InodeId directory_id);
 
   LeaderContext& context_;
   RequestGate& gate_;
   ShareLeases& share_leases_;
   std::map<InodeId, Batch> next_batches_;  // Has a directory while its serve_directory runs.
-  MonotonicTime budget_time_;              // The polls so far have used the budget up to this time.
-  std::size_t share_count_ = 1;            // As of the last poll.
   TaskScope tasks_;
 };
 

@@ -53,6 +53,7 @@ std::span<const Operation* const> list_operations() {
       &kLookupOperation,
       &kPinListingOperation,
       &kPingOperation,
+      &kPollSharesOperation,
       &kPrepareOperation,
       &kProxyReadOperation,
       &kPullEntriesOperation,

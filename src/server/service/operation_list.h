@@ -52,6 +52,7 @@ extern const Operation kListWideDirectoryOperation;
 extern const Operation kLookupOperation;
 extern const Operation kPinListingOperation;
 extern const Operation kPingOperation;
+extern const Operation kPollSharesOperation;
 extern const Operation kPrepareOperation;
 extern const Operation kProxyReadOperation;
 extern const Operation kPullEntriesOperation;

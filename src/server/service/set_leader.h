@@ -13,6 +13,7 @@
 #include "server/directories/move_announcer.h"
 #include "server/directories/replacement_batcher.h"
 #include "server/directories/share_leases.h"
+#include "server/directories/share_poller.h"
 #include "server/gc/chunk_collector.h"
 #include "server/gc/closed_file_collector.h"
 #include "server/gc/garbage_collector.h"
@@ -102,6 +103,7 @@ class SetLeader {
   DirectoryWidener widener;
   DirectoryTimeReporter directory_times;
   ShareLeases share_leases{context, leases};
+  SharePoller share_poller{context};
   DirectoryTimeCollector directory_time_collector{context, gate, share_leases};
   MutationMix mutation_mix;
   LockQueues lock_queues;
