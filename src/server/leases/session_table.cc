@@ -154,6 +154,16 @@ void SessionTable::recall_lease(std::uint64_t session_id, const LeaseKey& key, b
   session.last_wait = {session_id, wait.position, std::max(wait.deadline, session.last_wait.deadline)};
 }
 
+Duration SessionTable::report_silence(std::uint64_t session_id, const LeaseKey& key, Duration timeout,
+                                      MonotonicTime now) {
+  SHOAL_CHECK(timeout >= add_clock_error(kLongWatchTerm), "timeout_ms={}", timeout / 1ms);
+  const Contact* contact = find_contact(session_id);
+  const MonotonicTime renewal_time = contact != nullptr ? contact->time : forgotten_renewal_time_;
+  if (now < renewal_time + timeout) return renewal_time + timeout - now;
+  recall_lease(session_id, key, /*is_proxied=*/false, now);
+  return 0s;
+}
+
 void SessionTable::invalidate_slots(const SlotSet& slots, SlotSet uncovered_slots) {
   uncovered_slots_ = std::move(uncovered_slots);
   for (auto& [session_id, session] : sessions_) session.changed_slots.add(slots);
@@ -244,8 +254,10 @@ void SessionTable::remove_expired_state(MonotonicTime now) {
   for (std::size_t index = 0; index < expired_sessions.size(); ++index) {
     const auto& [renewal_time, session_id] = expired_sessions[index];
     if ((is_full && 2 * index < expired_sessions.size()) || now - renewal_time >= kMaxIdleTime ||
-        inherited_ids_.contains(session_id))
+        inherited_ids_.contains(session_id)) {
+      forgotten_renewal_time_ = std::max(forgotten_renewal_time_, renewal_time);
       end_session(session_id);
+    }
   }
 }
 

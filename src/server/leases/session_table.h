@@ -70,6 +70,11 @@ class SessionTable {
   // As invalidate_key, for a recall with an access time.
   void append_access_time(const pb::ReadRecall& recall);
 
+  // Rule X1 of journal/watches-under-sessions.md. Returns how much longer the session must be silent. If that
+  // is 0, its log has invalidated `key`, so it must bind that exclusive lease again before any further use.
+  // Requires the confirmed leadership, and a `timeout` of at least every term of a session.
+  Duration report_silence(std::uint64_t session_id, const LeaseKey& key, Duration timeout, MonotonicTime now);
+
   // Follows invalidate_key. The recall is complete once is_waiting is false for each result.
   [[nodiscard]] std::vector<Wait> list_waits(const LeaseKey& key, const pb::ProxyHolders& holders,
                                              MonotonicTime now) const;
@@ -117,6 +122,7 @@ class SessionTable {
 
   SetId set_id_;
   MonotonicTime takeover_time_;
+  MonotonicTime forgotten_renewal_time_ = takeover_time_;  // No unknown session was renewed later.
   std::uint64_t last_epoch_;
   SlotSet uncovered_slots_ = kAllSlots;
   std::map<std::uint64_t, Session> sessions_;

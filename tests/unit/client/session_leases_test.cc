@@ -103,5 +103,29 @@ TEST_F(SessionLeasesTest, RenewalAfterRecallDoesNotExtendTheWait) {
   EXPECT_TRUE(leader.list_waits(kKey, {}, now_ + kProxyClientTerm / 2).empty());
 }
 
+TEST_F(SessionLeasesTest, ReportedSilenceEndsTheLeaseOfAReturningSession) {
+  SessionTable leader = start_leader(100);
+  now_ += 5s;
+  deliver_reply(serve_read(leader));
+  EXPECT_EQ(leader.report_silence(kSessionId, kKey, kWriteLeaseTimeout, now_ + 1s), kWriteLeaseTimeout - 1s);
+  deliver_reply(serve_renewal(leader));
+  EXPECT_TRUE(has_lease());
+  now_ += kWriteLeaseTimeout;
+  EXPECT_EQ(leader.report_silence(kSessionId, kKey, kWriteLeaseTimeout, now_), 0s);
+  deliver_reply(serve_renewal(leader));
+  EXPECT_FALSE(has_lease());
+}
+
+// The session has not acknowledged its epoch, so the table forgets it after one term.
+TEST_F(SessionLeasesTest, SilenceOfForgottenSessionCountsFromItsLastRenewal) {
+  SessionTable leader = start_leader(100);
+  now_ += 1s;
+  static_cast<void>(serve_renewal(leader));
+  now_ += 5s;
+  leader.remove_expired_state(now_);
+  ASSERT_EQ(leader.find_contact(kSessionId), nullptr);
+  EXPECT_EQ(leader.report_silence(kSessionId, kKey, kWriteLeaseTimeout, now_), kWriteLeaseTimeout - 5s);
+}
+
 }  // namespace
 }  // namespace shoal
