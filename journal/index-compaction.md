@@ -1,5 +1,7 @@
 # The index was rewritten continuously
 
+**The split tables that this entry chooses are [withdrawn](#split-tables-are-withdrawn).**
+
 ## Problem
 
 At 10 million files and 1,500 creates a second, each replica of release 0.5.0 wrote 43 KiB for a file of 300 bytes, and spent 412 µs of background CPU on it. A file has 235 bytes of index.
@@ -53,3 +55,18 @@ And `SuggestCompactRange` marks nothing while all tables are in level 0.
 - **A ratio without a minimum** marked tiny flushes. `storage/damaged-manifest-rolls-back-index` then never found a flush without a compaction.
 - **`CompactionControlTest`** waited for one table. With tiered compaction that is the real defect above. With split tables its keys merely had ten first bytes.
 - **Two cases of `LocalEngineTest`** made the tables unreadable and expected a failed lookup. The block cache answered it, unless a compaction had replaced the table. They now start with an empty cache.
+
+## Split tables are withdrawn
+
+With them, `storage/removals-stop-revived-set` left one member with a full disk. Its index exceeds its free space. A compaction fills the disk, and RocksDB then repeats a write that fails with `ENOSPC` every 5 s.
+The member applies nothing more. Why its space does not return was not traced.
+
+| Variant | Runs with a full disk |
+|---|--:|
+| Split tables | 5 of 42 |
+| The same with `max_compaction_bytes` of 8 tables instead of 25 | 2 of 36 |
+| No split, and the rule for dense tombstones | 0 of 54 |
+| Release 0.5.0 | 0 of 9 |
+
+The wrong guess was that the size limit of a compaction decides it. Splitting only on large disks would pass the test, but their reserve also holds only 16 tables.
+So the option `sst_partitioner_factory` is unset until a member recovers from a compaction that fills its disk. The rule for dense tombstones remains. Its gain without the split is not measured, so the figures above do not hold for the product.

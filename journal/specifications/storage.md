@@ -46,7 +46,7 @@ While the log is being written, space is freed 2 MiB at a time with pauses, beca
 `discard` stalls every sync during a large removal. The pauses end once the garbage reaches 1/8 of the free space. An idle engine frees space within seconds,
 unless a lagging replica's log or a checkpoint keeps the segments.
 
-The index has leveled compaction. Below level 0, a table holds one kind of records, so the removals of one kind rewrite no other.
+The index has leveled compaction.
 As much as the index holds is kept free for its compactions, and does not count as free space. Writes to the index wait while pending compactions exceed 1/16 of the disk.
 If a compaction does not fit, as after an upgrade from 0.2, they do not wait, and the newest tables that fit are merged instead.
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>
 
-#include <algorithm>
 #include <thread>
 
 #include "storage/index/tombstone_collector.h"
@@ -36,7 +35,7 @@ class RocksDbIndexTest : public testing::Test {
            });
   }
 
-  // Leaves one table for each of the kinds B and w, which are too large for the level below level 0.
+  // Leaves one table with the kinds B and w, which is too large for the level below level 0.
   void write_old_records() {
     index_ = *factory_->open_index("index");
     const std::string value(200, 'v');
@@ -45,28 +44,13 @@ class RocksDbIndexTest : public testing::Test {
         for (const char kind : {'B', 'w'}) write_keys(kind, begin, begin + 100, value);
       }
     }
-    ASSERT_TRUE(compact_to_table_count(2));
+    ASSERT_TRUE(compact_to_table_count(1));
   }
 
   TemporaryDirectory directory_;
   std::unique_ptr<IndexFactory> factory_ = create_rocksdb_index_factory(directory_.get_path(), 6 * kMiB);
   std::shared_ptr<Index> index_;
 };
-
-TEST_F(RocksDbIndexTest, ShortLivedRecordsRewriteNoOtherKind) {
-  ASSERT_NO_FATAL_FAILURE(write_old_records());
-  const std::vector<std::string> old_paths = index_->list_files();
-  for (int round = 0; round < 16; ++round) {
-    write_keys('A', 0, 1, "changed");
-    write_keys('l', round * 5000, (round + 1) * 5000, std::nullopt);
-    write_keys('l', (round + 1) * 5000, (round + 2) * 5000, "mark");
-    write_keys('x', 0, 1, "changed");
-    ASSERT_TRUE(index_->flush());
-  }
-  ASSERT_TRUE(compact_to_table_count(5));
-  const std::vector<std::string> paths = index_->list_files();
-  for (const std::string& path : old_paths) EXPECT_EQ(std::ranges::count(paths, path), 1) << path;
-}
 
 TEST_F(RocksDbIndexTest, MarksATableOnlyForTombstonesThatAreDenseAmongTheStoredRecords) {
   rocksdb::Options options;
