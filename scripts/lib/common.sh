@@ -64,7 +64,8 @@ build_targets() {
   mkdir -p "$BUILD_DIRECTORY"
   {
     flock 9
-    configure_build "$BUILD_DIRECTORY"
+    # Ninja repeats it after a change. A needless run would rewrite the files that a concurrent CTest reads.
+    [[ -e $BUILD_DIRECTORY/build.ninja ]] || configure_build "$BUILD_DIRECTORY"
     run_build "$BUILD_DIRECTORY" "$@"
   } 9>"$BUILD_DIRECTORY/build.lock"
 }
